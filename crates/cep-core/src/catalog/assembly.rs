@@ -125,11 +125,13 @@ impl Assembly {
             let segments = file.segments.iter().map(|segment| {
                 let (first, root) = (&segment.roots[0], get_root(&segment.roots[0]));
                 if let Some(other) = segment.roots.iter().find(|other| get_root(other) != root) {
+                    let [first, other] = [first, other].map(|source| self.get_inventory(source));
                     error.add_problem(format_args!(
-                        "file {name:?}: the replicas on {} and {} disagree in {}",
-                        self.get_inventory(first).label,
-                        self.get_inventory(other).label,
+                        "file {name:?}: the replicas on {} and {} disagree in {}{}",
+                        first.label,
+                        other.label,
                         segment.extent.format_runs(),
+                        explain_conflict(first, other),
                     ));
                 }
                 (segment.extent.clone(), root)
@@ -184,11 +186,13 @@ fn plan_file(
     let get_length = |part: &PartReference| get_part(inventories, *part).file_length;
     let length = get_length(&first_part);
     if let Some(other) = parts.iter().find(|part| get_length(part) != length) {
+        let other_length = get_length(other);
+        let [first, other] = [first_part, *other].map(|part| &inventories[part.inventory]);
         return Err(format!(
-            "its size is {length} bytes on {} but {} bytes on {}",
-            inventories[first_part.inventory].label,
-            get_length(other),
-            inventories[other.inventory].label,
+            "its size is {length} bytes on {} but {other_length} bytes on {}{}",
+            first.label,
+            other.label,
+            explain_conflict(first, other),
         ));
     }
     let extents: Vec<_> = parts
@@ -218,6 +222,15 @@ fn plan_file(
         first_part,
         segments: segments.collect(),
     })
+}
+
+/// Returns why a conflict between two parts of one node was not resolved by a replacement.
+fn explain_conflict(first: &Inventory, other: &Inventory) -> &'static str {
+    if first.node == other.node {
+        " (a publication replaces only the parts that it covers, and that have its --part)"
+    } else {
+        ""
+    }
 }
 
 fn describe_cut_error(error: CutError, length: u64) -> String {

@@ -1,14 +1,17 @@
 //! The parts of an open version: their adoption, their replacement, and the table of current ones.
 //!
 //! Adoption syncs the hashes and then writes the index, so an index implies complete hashes.
+//!
+//! A publication replaces only what the same [`Publisher`] has published. The parts of different
+//! publishers all stay current, so a seal compares them like those of different nodes.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::{Extent, MAX_SEGMENT_BYTES};
-use cep_messages::publication::{PartSummary, PublicationId};
+use cep_messages::publication::{PartNumber, PartSummary, PublicationId};
 use serde::{Deserialize, Serialize};
 
 use super::error::HolderError;
@@ -16,6 +19,7 @@ use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
 use super::progress::{record_progress, run_steps_in_parallel};
+use super::scan::parse_part_number;
 use super::source_file::SourceFile;
 use crate::files::{
     copy_file, create_directories, get_parent_directory, sync_directory, sync_file,
@@ -60,6 +64,24 @@ impl PartEntry {
     }
 }
 
+/// Who has made a publication, as far as its node can tell.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Publisher {
+    /// The node has at most one `--part` index.
+    Only,
+    /// The one with this `--part` index.
+    Numbered(u32),
+    /// Any of several: the publication with this index file has no `--part`.
+    Unknown(u64),
+}
+
+/// A part while its table is loaded.
+struct Candidate {
+    entry: PartEntry,
+    publisher: Publisher,
+    is_replaced: bool,
+}
+
 /// The parts of some publications, by file name, then by window, and then newest first.
 #[derive(Default)]
 pub(super) struct PartTable {
@@ -77,20 +99,35 @@ impl PartTable {
     pub(super) fn load_version(directory: &Path) -> Result<Self, HolderError> {
         let mut table = Self::default();
         let mut descriptions = HashSet::new();
-        let mut entries = Vec::new();
-        for (_, path) in list_numbered(directory, PARTS_EXTENSION)?.into_iter().rev() {
+        let (mut candidates, mut part_indexes) = (Vec::new(), HashSet::new());
+        for (number, path) in list_numbered(directory, PARTS_EXTENSION)?.into_iter().rev() {
             let Some(publication) = read_optional_index::<Publication>(&path)? else {
                 continue;
             };
             let lines = publication.description.lines();
-            let is_superseded = lines.clone().any(|line| descriptions.contains(line));
+            let is_replaced = lines.clone().any(|line| descriptions.contains(line));
             descriptions.extend(lines.map(str::to_owned));
-            let parts = create_entries(publication.parts, &path);
-            entries.extend(parts.map(|entry| (entry, is_superseded)));
+            let part_index = parse_part_number(&publication.description).map(PartNumber::index);
+            part_indexes.extend(part_index);
+            let publisher = part_index.map_or(Publisher::Unknown(number), Publisher::Numbered);
+            let entries = create_entries(publication.parts, &path);
+            candidates.extend(entries.map(|entry| Candidate {
+                entry,
+                publisher,
+                is_replaced,
+            }));
             table.publications.push((publication.id, path));
         }
-        mark_replaced_parts(&mut entries);
-        for (entry, is_replaced) in entries {
+        if part_indexes.len() <= 1 {
+            for candidate in &mut candidates {
+                candidate.publisher = Publisher::Only;
+            }
+        }
+        mark_replaced_parts(&mut candidates);
+        for Candidate {
+            entry, is_replaced, ..
+        } in candidates
+        {
             if is_replaced {
                 table.replaced_entries.push(entry);
             } else {
@@ -189,27 +226,35 @@ fn get_window_index(extent: &Extent) -> u64 {
     extent.bounds().start / MAX_SEGMENT_BYTES
 }
 
-/// Sorts `entries`, which are newest first, for a [`PartTable`], and sets the flag of each replaced
-/// part. A newer part of the same file replaces what it covers, and every part with another file
-/// size. That lasts even if the newer part is replaced in turn.
-fn mark_replaced_parts(entries: &mut [(PartEntry, bool)]) {
-    entries.sort_by(|(left, _), (right, _)| left.get_key().0.cmp(right.get_key().0));
-    for file in entries.chunk_by_mut(|(left, _), (right, _)| left.get_key().0 == right.get_key().0)
+/// Sorts `candidates`, which are newest first, for a [`PartTable`], and marks the replaced ones. A
+/// newer part of the same file and publisher replaces what it covers, and every part with another
+/// file size. That lasts even if the newer part is replaced in turn.
+fn mark_replaced_parts(candidates: &mut [Candidate]) {
+    candidates.sort_by(|left, right| left.entry.get_key().0.cmp(right.entry.get_key().0));
+    for file in
+        candidates.chunk_by_mut(|left, right| left.entry.get_key().0 == right.entry.get_key().0)
     {
-        let file_length = file[0].0.part.summary.file_length;
-        let resized = file
-            .iter_mut()
-            .skip_while(|(entry, _)| entry.part.summary.file_length == file_length);
-        resized.for_each(|(_, is_replaced)| *is_replaced = true);
-        file.sort_by_key(|(entry, _)| entry.get_key().1);
+        // For each publisher, the size that all its newer parts have, if they agree.
+        let mut newer_lengths = HashMap::new();
+        for candidate in file.iter_mut() {
+            let length = Some(candidate.entry.part.summary.file_length);
+            let newer_length = newer_lengths.entry(candidate.publisher).or_insert(length);
+            if *newer_length != length {
+                (*newer_length, candidate.is_replaced) = (None, true);
+            }
+        }
+        file.sort_by_key(|candidate| candidate.entry.get_key().1);
     }
-    for window in entries.chunk_by_mut(|(left, _), (right, _)| left.get_key() == right.get_key()) {
-        let mut newer_extents: Vec<&Extent> = Vec::new();
-        for (entry, is_replaced) in window {
+    for window in
+        candidates.chunk_by_mut(|left, right| left.entry.get_key() == right.entry.get_key())
+    {
+        let mut newer_extents = HashMap::<_, Vec<&Extent>>::new();
+        for candidate in window {
             record_progress();
-            let extent = &entry.part.summary.extent;
+            let extent = &candidate.entry.part.summary.extent;
+            let newer_extents = newer_extents.entry(candidate.publisher).or_default();
             if newer_extents.iter().any(|newer| newer.covers(extent)) {
-                *is_replaced = true;
+                candidate.is_replaced = true;
             } else {
                 newer_extents.push(extent);
             }

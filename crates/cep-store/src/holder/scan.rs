@@ -20,6 +20,9 @@ use crate::io_error::{IoContext, IoError};
 /// A smaller directory is listed completely before its version is created.
 const LARGE_DIRECTORY_FILE_COUNT: usize = 32;
 
+/// Precedes the part number at the end of a description.
+const PART_SEPARATOR: &str = " as part ";
+
 /// What to publish.
 #[derive(Clone, Debug, Default)]
 pub struct PublicationSource {
@@ -266,10 +269,16 @@ impl PublicationSource {
             description += &format!(" with selection {}", &digest[..16]);
         }
         if let Some(part) = self.part {
-            description += &format!(" as part {part}");
+            description += &format!("{PART_SEPARATOR}{part}");
         }
         description
     }
+}
+
+/// Returns the part number in a stored `description`. A path or name there ends with a quote, so it
+/// is never taken for one.
+pub(super) fn parse_part_number(description: &str) -> Option<PartNumber> {
+    description.rsplit_once(PART_SEPARATOR)?.1.parse().ok()
 }
 
 impl ScannedFile {
