@@ -2,7 +2,7 @@
 //!
 //! A copy counts, group by group, only while the incarnation that has reported it is alive and not
 //! draining. Announcements and the placement are never evidence. A file that several nodes publish
-//! is one copy, and the edge groups of a replica are none.
+//! is one copy. The edge groups of a replica, and a copy on volatile storage, are none.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -233,12 +233,10 @@ impl VerifiedCopy {
     /// Returns the keys that this copy and `other` have in the same file.
     fn intersect_files(&self, other: &Self) -> RangeSet {
         let shared = self.published_keys.iter().flat_map(|(file, keys)| {
-            let [first, last] = [None, Some(u64::MAX)].map(|birth_time| FileIdentity {
-                birth_time,
-                ..*file
-            });
-            let candidates = other.published_keys.range(first..=last);
+            let first = FileIdentity::from_inode(file.inode);
+            let candidates = other.published_keys.range(first..);
             candidates
+                .take_while(|(candidate, _)| candidate.inode == file.inode)
                 .filter(|(candidate, _)| file.may_equal(candidate))
                 .flat_map(|(_, other_keys)| other_keys.intersect(keys))
         });
@@ -308,18 +306,23 @@ mod tests {
     }
 
     #[test]
-    fn files_count_twice_only_if_their_inodes_or_birth_times_differ() {
+    fn files_count_twice_only_if_their_inodes_birth_times_or_filesystems_differ() {
         for (files, is_shared) in [
-            ([(7, Some(1)), (7, Some(1))], true),
-            ([(7, Some(1)), (7, None)], true),
-            ([(7, None), (7, Some(1))], true),
-            ([(7, Some(1)), (7, Some(2))], false),
-            ([(7, None), (8, None)], false),
+            ([(7, Some(1), Some(5)), (7, Some(1), Some(5))], true),
+            ([(7, Some(1), Some(5)), (7, None, None)], true),
+            ([(7, None, None), (7, Some(1), Some(5))], true),
+            ([(7, Some(1), None), (7, Some(2), None)], false),
+            ([(7, Some(1), Some(5)), (7, Some(1), Some(6))], false),
+            ([(7, None, None), (8, None, None)], false),
         ] {
             let (mut copies, nodes) = create_batch(&["a", "b"]);
             let segments = RangeSet::from(0..1);
-            for (node, (inode, birth_time)) in (0..).zip(files) {
-                let file = FileIdentity { inode, birth_time };
+            for (node, (inode, birth_time, filesystem_uuid)) in (0..).zip(files) {
+                let file = FileIdentity {
+                    inode,
+                    birth_time,
+                    filesystem_uuid,
+                };
                 let report = CopyReport {
                     published_keys: [(file, get_group_keys(&segments))].into(),
                     ..CopyReport::default()

@@ -200,7 +200,7 @@ pub struct CopyReport {
     /// Those of `missing_keys` that are not just outside a replica of a part of a segment.
     pub damaged_keys: RangeSet,
     /// The verified keys that are only edge groups of a replica, which a plain removal deletes, or
-    /// only in a file that cannot be synced.
+    /// only on volatile storage or in a file that cannot be synced.
     pub uncounted_keys: RangeSet,
     /// The size of the pinned copies that the task has added.
     pub copied_bytes: u64,
@@ -223,13 +223,27 @@ pub struct FileIdentity {
     pub inode: u64,
     /// Milliseconds since the epoch, if known. Unlike the other timestamps, it never changes.
     pub birth_time: Option<u64>,
+    /// Known only for a local file system. A client of a shared one cannot tell that of the server.
+    pub filesystem_uuid: Option<u128>,
 }
 
 impl FileIdentity {
+    /// Returns the least identity with `inode`, which may equal all others with it.
+    pub fn from_inode(inode: u64) -> Self {
+        Self {
+            inode,
+            birth_time: None,
+            filesystem_uuid: None,
+        }
+    }
+
     /// Returns whether nothing shows that `other` is another file.
     pub fn may_equal(&self, other: &Self) -> bool {
         let times = self.birth_time.zip(other.birth_time);
-        self.inode == other.inode && times.is_none_or(|(own, other)| own == other)
+        let uuids = self.filesystem_uuid.zip(other.filesystem_uuid);
+        self.inode == other.inode
+            && times.is_none_or(|(own, other)| own == other)
+            && uuids.is_none_or(|(own, other)| own == other)
     }
 }
 

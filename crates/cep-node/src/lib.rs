@@ -45,6 +45,8 @@ pub struct NodeOptions {
     pub name: Option<String>,
     /// A publication or a seal fails when its disk operations make no progress for this long.
     pub disk_timeout: Duration,
+    /// Whether copies on storage that a reboot clears count as copies.
+    pub trusts_volatile_storage: bool,
     pub cache: CacheOptions,
     pub peer: PeerOptions,
     /// The source of `peer`, which is resolved again if the host loses its address.
@@ -70,7 +72,7 @@ pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
         .map_err(Error::invalid)?;
     let endpoint = Endpoint::new(config).map_err(Error::other)?;
     let directory = NodeDirectory::new(&options.data_directory);
-    let store = open_store(directory.clone()).await?;
+    let store = open_store(directory.clone(), &options).await?;
     tokio::select! {
         error = store.wait_for_takeover() => Err(error.into()),
         result = serve_store(config, options, endpoint, directory, store.clone()) => result,
@@ -157,11 +159,21 @@ async fn serve_store(
     }
 }
 
-async fn open_store(directory: NodeDirectory) -> Result<Arc<HolderStore>, Error> {
+async fn open_store(
+    directory: NodeDirectory,
+    options: &NodeOptions,
+) -> Result<Arc<HolderStore>, Error> {
     let file_limit = (cep_transport::get_descriptor_limit() / 4).min(MAX_OPEN_FILE_COUNT) as usize;
     let file_limit = NonZeroUsize::new(file_limit).unwrap_or(NonZeroUsize::MIN);
     let store = tokio::task::spawn_blocking(move || HolderStore::open(directory, file_limit));
-    Ok(Arc::new(store.await.map_err(Error::other)??))
+    let mut store = store.await.map_err(Error::other)??;
+    if options.trusts_volatile_storage {
+        store.trust_volatile_storage();
+    }
+    if let Err(error) = store.check_durable_directory() {
+        tracing::warn!("{error}");
+    }
+    Ok(Arc::new(store))
 }
 
 /// Returns the cache's files, or `None` if its size is 0 or its default directory is unusable.

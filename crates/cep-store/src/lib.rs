@@ -5,6 +5,7 @@ pub mod checksummed_record;
 pub mod directory_lock;
 pub mod file_lock;
 pub mod files;
+mod filesystem;
 mod fork_guard;
 pub mod holder;
 mod io_error;

@@ -12,7 +12,7 @@ from replication_harness import IS_CONTROL, MIB, exit_with_verdict, generate_byt
 cluster = start_cluster("source", scheduler_count=1)
 directory = cluster.directory / "target"
 run_shell(f"mkdir {directory}; mount -t tmpfs -o size=100m tmpfs {directory}")
-cluster.add_holder("target", "--download-limit", "10MB", "--cache-size", "0")
+cluster.add_holder("target", "--download-limit", "10MB", "--cache-size", "0", "--trust-volatile-storage")
 cluster.publish_file("ocean@v1", generate_bytes(64 * MIB), "source")
 drain, staging_path = cluster.start_command("drain", "source"), directory / "pinning.data"
 if not IS_CONTROL:

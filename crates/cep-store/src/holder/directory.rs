@@ -32,6 +32,7 @@ use super::marker::parse_marker_path;
 use crate::directory_lock::DirectoryLock;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{create_directories, run_in_parallel};
+use crate::filesystem::DurabilityCache;
 use crate::io_error::IoContext;
 
 /// The entries that a node writes to, except `incoming.lock`, which shows that it has done so.
@@ -140,6 +141,13 @@ impl NodeDirectory {
                 self.root
             ))),
         }
+    }
+
+    /// Returns whether a reboot keeps the locked directory.
+    pub(super) fn is_durable(&self) -> Result<bool, HolderError> {
+        let path = self.get_incoming_lock_path();
+        let result = DurabilityCache::default().is_durable(&path);
+        Ok(result.context("access", &path)?)
     }
 
     /// Protects the files in `incoming` for as long as the result is open.

@@ -58,6 +58,11 @@ pub enum HolderError {
         required_bytes: u64,
         available_bytes: u64,
     },
+    #[error(
+        "data directory {0:?} is on volatile storage, so no copy on this node counts; see \
+         `cep node --trust-volatile-storage`"
+    )]
+    VolatileDirectory(PathBuf),
     #[error("cannot start the hashing threads: {0}")]
     ThreadPool(rayon::ThreadPoolBuildError),
     /// The arguments of a publication or a task are wrong.

@@ -46,6 +46,7 @@ mod stored_tree;
 #[cfg(test)]
 mod tests;
 mod version;
+mod volatility;
 mod writer;
 
 pub use binding::SealedRecords;

@@ -85,6 +85,7 @@ impl HolderStore {
         create_fetcher: impl Fn() -> F + Sync,
         written_bytes: &AtomicU64,
     ) -> Result<StagedCopies, HolderError> {
+        self.check_durable_directory()?;
         let download = Download {
             sources,
             create_fetcher,

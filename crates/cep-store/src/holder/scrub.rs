@@ -5,6 +5,7 @@ pub(super) mod page_cache;
 mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,7 +23,7 @@ use super::progress::record_progress;
 use super::segment::{CopyKey, HeldSegment};
 use super::store::HolderStore;
 use super::version::HeldVersion;
-use crate::files::get_parent_directory;
+use crate::filesystem::{DurabilityCache, read_filesystem_uuid};
 use crate::io_error::IoContext;
 
 /// The copies that a check has not read. The default skips none.
@@ -85,8 +86,10 @@ impl HolderStore {
         checked_bytes: &AtomicU64,
     ) -> Result<(), HolderError> {
         let cached_files = flush_page_cache(copies.iter().copied())?;
+        let mut durabilities = DurabilityCache::default();
         for copy in copies {
             record_progress();
+            self.examine_file(version, copy, &mut durabilities);
             let extent = &copy.bound.extent;
             // No other process maps a pinned copy.
             let scope = if !copy.is_pinned() && cached_files.contains(&*copy.bound.source.path) {
@@ -115,6 +118,7 @@ impl HolderStore {
             .into_iter()
             .flat_map(HeldSegment::list_served_keys)
             .collect();
+        let mut uuids = BTreeMap::new();
         for copy in published {
             let (keys, path) = (
                 copy.list_served_keys().subtract(&pinned_keys),
@@ -132,12 +136,12 @@ impl HolderStore {
                 birth_time: birth_time
                     .filter(|time| !time.is_zero())
                     .map(|time| time.as_millis() as u64),
+                filesystem_uuid: *uuids
+                    .entry(metadata.dev())
+                    .or_insert_with(|| read_filesystem_uuid(&File::open(path).ok()?)),
             };
             // Another node may have reported the file before its replacement.
-            let replaced = FileIdentity {
-                inode: copy.bound.source.fingerprint.inode,
-                birth_time: None,
-            };
+            let replaced = FileIdentity::from_inode(copy.bound.source.fingerprint.inode);
             let replaced = (replaced.inode != current.inode).then_some(replaced);
             for file in [current].into_iter().chain(replaced) {
                 let file_keys = files.entry(file).or_default();
@@ -246,7 +250,7 @@ impl HeldVersion {
 impl HeldSegment {
     /// Returns the groups that this copy does not serve, or not durably, and its edge groups.
     fn list_uncounted_groups(&self) -> RangeSet {
-        if self.is_volatile.load(Ordering::Relaxed) {
+        if self.is_volatile.load(Ordering::Relaxed) || self.is_unsynced.load(Ordering::Relaxed) {
             return list_groups(&self.bound.extent);
         }
         let unserved = self.list_unserved_groups();
@@ -279,7 +283,7 @@ impl HeldSegment {
 fn flush_page_cache<'a>(
     copies: impl Iterator<Item = &'a HeldSegment>,
 ) -> Result<BTreeSet<&'a Path>, HolderError> {
-    let mut volatile_paths = BTreeSet::new();
+    let mut unsynced_paths = BTreeSet::new();
     let mut files = BTreeMap::<&Path, Vec<_>>::new();
     for copy in copies {
         let (source, tree) = (&copy.bound.source, copy.get_tree());
@@ -289,17 +293,13 @@ fn flush_page_cache<'a>(
             match sync_changed_file(source) {
                 Err(error) if is_aborted_filesystem(&error) => {
                     tracing::warn!("a changed file counts as no copy: {error}");
-                    volatile_paths.insert(&source.path);
+                    unsynced_paths.insert(&source.path);
                 }
                 result => drop(result?),
             }
-            // On a node without a disk, a pinned copy would be no more durable.
-            if is_on_tmpfs(&source.path) && !is_on_tmpfs(get_parent_directory(&copy.trees_path)) {
-                volatile_paths.insert(&source.path);
-            }
         }
-        let is_volatile = volatile_paths.contains(&source.path);
-        copy.is_volatile.store(is_volatile, Ordering::Relaxed);
+        let is_unsynced = unsynced_paths.contains(&source.path);
+        copy.is_unsynced.store(is_unsynced, Ordering::Relaxed);
         positions.push(source.get_positions(copy.bound.extent.bounds()));
         if let Some(edges) = &copy.edge_source {
             let positions = files.entry(&edges.path).or_default();
@@ -314,10 +314,6 @@ fn flush_page_cache<'a>(
         !is_evicted(path, positions)
     });
     Ok(files.into_keys().collect())
-}
-
-fn is_on_tmpfs(path: &Path) -> bool {
-    rustix::fs::statfs(path).is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC)
 }
 
 fn intersect_all(sets: impl Iterator<Item = RangeSet>) -> Option<RangeSet> {

@@ -82,8 +82,10 @@ pub(super) struct HeldSegment {
     /// Set if the edges of a fragment are in the binding's edge file.
     pub edge_source: Option<Box<SourceFile>>,
     pub health: Mutex<Health>,
-    /// Whether the last scrub has found that a reboot may lose its file, unlike a pinned copy.
+    /// Whether a reboot would lose its file or its index.
     pub is_volatile: AtomicBool,
+    /// Whether the last scrub has found its file changed, and could not sync it.
+    pub is_unsynced: AtomicBool,
     /// Held during a check, so that many reports of one fault cause one repair.
     pub check_lock: Mutex<()>,
     /// The clock of the latest holder of `check_lock`.
@@ -116,6 +118,7 @@ impl HeldSegment {
             edge_source,
             health,
             is_volatile: AtomicBool::default(),
+            is_unsynced: AtomicBool::default(),
             check_lock: Mutex::new(()),
             check_clock: Mutex::default(),
             failed_reads: Mutex::default(),

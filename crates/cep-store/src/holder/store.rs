@@ -23,8 +23,10 @@ use super::open_file::ReadMode;
 use super::parts::has_publications;
 use super::segment::{CacheMiss, CopyKey, HeldSegment};
 use super::version::HeldVersion;
+use super::volatility::CountedCopies;
 use crate::BlockSource;
 use crate::directory_lock::DirectoryLock;
+use crate::filesystem::DurabilityCache;
 use crate::io_error::IoContext;
 
 /// The sealed data of one node.
@@ -32,6 +34,7 @@ pub struct HolderStore {
     pub(super) directory: NodeDirectory,
     pub(super) files: FileCache,
     pub(super) markers: Markers,
+    pub(super) counted_copies: CountedCopies,
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
     /// The versions with publications that are not bound yet.
     pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
@@ -64,7 +67,12 @@ impl HolderStore {
             let version = HeldVersion::load(&path)?;
             versions.extend(version.map(|version| (id, Arc::new(version))));
         }
-        Ok(Self {
+        let store = Self {
+            counted_copies: if directory.is_durable()? {
+                CountedCopies::Durable
+            } else {
+                CountedCopies::None
+            },
             directory,
             files: FileCache::new(open_file_limit),
             markers,
@@ -76,7 +84,9 @@ impl HolderStore {
             failed_saves: Mutex::default(),
             newly_damaged: Mutex::default(),
             lock,
-        })
+        };
+        store.examine_all_mounts();
+        Ok(store)
     }
 
     /// Fails if the path of the data directory no longer leads to the one that the node owns.
@@ -150,6 +160,13 @@ impl HolderStore {
         ids.map(|id| id..id + 1).collect()
     }
 
+    /// Returns the segments of `version` that the node serves from volatile storage. Does no I/O.
+    pub fn list_volatile_segments(&self, version: VersionId) -> RangeSet {
+        let held = self.get_version(version);
+        held.map(|held| held.list_volatile_segments())
+            .unwrap_or_default()
+    }
+
     /// Returns the versions that the node serves.
     pub fn list_held_versions(&self) -> Vec<VersionId> {
         self.versions.read().keys().copied().collect()
@@ -161,6 +178,9 @@ impl HolderStore {
 
     /// Replaces or removes a version. Its files are opened anew, since they may have been replaced.
     pub(super) fn set_version(&self, id: VersionId, version: Option<HeldVersion>) {
+        if let Some(version) = &version {
+            self.examine_mounts(version, self.get_version(id).as_deref());
+        }
         let previous = match version {
             Some(version) => self.versions.write().insert(id, Arc::new(version)),
             None => self.versions.write().remove(&id),
@@ -177,6 +197,7 @@ impl HolderStore {
         scope: CheckScope,
     ) {
         if segment.check(&self.files, scope) {
+            self.examine_file(version, segment, &mut DurabilityCache::default());
             self.request_announcement(Some(version));
             self.unsaved.lock().insert(version);
         }

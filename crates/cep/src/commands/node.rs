@@ -7,6 +7,7 @@ use anyhow::Result;
 use cep_layout::parse_size;
 use cep_node::{CacheOptions, NodeOptions};
 use cep_peer::{Error, ErrorKind};
+use clap::builder::BoolishValueParser;
 
 use crate::arguments::{ConfigArguments, PeerArguments, parse_duration};
 
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Fail a publication or a seal when its disk operations make no progress for this long
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     disk_timeout: Duration,
+    /// Count copies in memory, such as on tmpfs, as if a reboot kept them
+    #[arg(long, env = "CEP_TRUST_VOLATILE_STORAGE", value_parser = BoolishValueParser::new())]
+    trust_volatile_storage: bool,
     /// Disk space for other nodes' hot data; 0 turns the cache off [default: a tenth of the free
     /// space, at most 64GiB]
     #[arg(long, value_name = "SIZE", env = "CEP_CACHE_SIZE", value_parser = parse_optional_size)]
@@ -54,6 +58,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         data_directory: arguments.data_directory,
         name: arguments.name,
         disk_timeout: arguments.disk_timeout,
+        trusts_volatile_storage: arguments.trust_volatile_storage,
         cache: CacheOptions {
             directory: arguments.cache_directory,
             disk_bytes: arguments.cache_size.flatten(),

@@ -450,7 +450,7 @@ fn lack_of_space_is_an_error_until_another_node_has_space() {
     let cluster = start_with_one_copy(1, &generate_bytes(11, FILE_BYTES));
     let script = "mkdir small && exec unshare --mount sh -ec 'mount -t tmpfs -o size=4m none small
                   exec cep node --name small --data small --config cluster/node.toml \
-         --listen 127.0.0.1 --location far'";
+         --listen 127.0.0.1 --location far --trust-volatile-storage'";
     let _small = spawn_node(&cluster, "small", cluster.build_script(script));
 
     cluster

@@ -1,0 +1,8 @@
+//! What the kernel tells about the storage below a file system.
+
+mod durability;
+mod ioctl;
+mod mounts;
+
+pub(crate) use durability::DurabilityCache;
+pub(crate) use ioctl::read_filesystem_uuid;

@@ -1,0 +1,135 @@
+//! The mounts of this process, as `/proc/self/mountinfo` lists them.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+
+/// The types of the file systems without a device number of a block device, and without a server.
+const LOCAL_TYPES: [&str; 7] = [
+    "btrfs",
+    "devtmpfs",
+    "hugetlbfs",
+    "overlay",
+    "ramfs",
+    "rootfs",
+    "tmpfs",
+];
+
+/// The topmost mount at each mount point.
+pub(super) struct MountTable(HashMap<OsString, Mount>);
+
+struct Mount {
+    id: String,
+    /// Whether it has no server, which could block a system call.
+    is_local: bool,
+    options: String,
+}
+
+impl MountTable {
+    /// Returns an empty table without `/proc`.
+    pub(super) fn read() -> Self {
+        let content = fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let parse_line = |line: &str| {
+            let (mount, filesystem) = line.split_once(" - ")?;
+            let [id, _, device, _, path] = *Vec::from_iter(mount.split(' ')).first_chunk()?;
+            let [kind, _, options] = *Vec::from_iter(filesystem.split(' ')).first_chunk()?;
+            let mount = Mount {
+                id: id.to_owned(),
+                is_local: LOCAL_TYPES.contains(&kind)
+                    || !device.starts_with("0:") && kind != "fuseblk",
+                options: options.to_owned(),
+            };
+            Some((decode_path(path).into(), mount))
+        };
+        Self(
+            String::from_utf8_lossy(&content)
+                .lines()
+                .filter_map(parse_line)
+                .collect(),
+        )
+    }
+
+    /// Returns the mount point above the canonical `path`, unless its file system has a server.
+    pub(super) fn find_local_mount_point<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        let mut ancestors = path.ancestors();
+        let (path, mount) =
+            ancestors.find_map(|path| Some((path, self.0.get(path.as_os_str())?)))?;
+        mount.is_local.then_some(path)
+    }
+
+    /// Returns the options of the overlay through which `file` was opened.
+    pub(super) fn find_overlay_options(&self, file: &File) -> Option<OverlayOptions> {
+        let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
+        let id = info.lines().find_map(|line| line.strip_prefix("mnt_id:"))?;
+        let mount = self.0.values().find(|mount| mount.id == id.trim())?;
+        Some(OverlayOptions::parse(&mount.options))
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct OverlayOptions {
+    /// The paths as they were given to `mount`. They may be relative, or of another namespace.
+    pub layers: Vec<PathBuf>,
+    /// Whether the overlay ignores every fsync.
+    pub is_volatile: bool,
+}
+
+impl OverlayOptions {
+    fn parse(text: &str) -> Self {
+        let mut options = Self::default();
+        for option in text.split(',') {
+            match option.split_once('=').unwrap_or((option, "")) {
+                ("volatile", _) | ("fsync", "volatile") => options.is_volatile = true,
+                ("lowerdir", paths) => {
+                    let paths = paths.split(':').filter(|path| !path.is_empty());
+                    options.layers.extend(paths.map(decode_path));
+                }
+                ("upperdir" | "lowerdir+" | "datadir+", path) => {
+                    options.layers.push(decode_path(path));
+                }
+                _ => {}
+            }
+        }
+        options
+    }
+}
+
+/// Reverses the kernel's octal escapes, such as `\040`.
+fn decode_path(text: &str) -> PathBuf {
+    let mut pieces = text.split('\\');
+    let mut bytes = Vec::from(pieces.next().unwrap_or_default());
+    for piece in pieces {
+        let (digits, rest) = piece.split_at_checked(3).unwrap_or(("", piece));
+        bytes.extend(u8::from_str_radix(digits, 8));
+        bytes.extend(rest.bytes());
+    }
+    OsString::from_vec(bytes).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_spelling_of_a_layer_and_of_volatile_is_parsed() {
+        for (text, layers, is_volatile) in [
+            (
+                r"rw,lowerdir=/a:/b\040c::/d,upperdir=/volatile,workdir=/w",
+                &["/a", "/b c", "/d", "/volatile"][..],
+                false,
+            ),
+            (r"lowerdir+=/a:b,datadir+=/c\054", &["/a:b", "/c,"], false),
+            ("rw,upperdir=/a,volatile", &["/a"], true),
+            ("rw,upperdir=/a,fsync=volatile", &["/a"], true),
+        ] {
+            let expected = OverlayOptions {
+                layers: layers.iter().map(PathBuf::from).collect(),
+                is_volatile,
+            };
+            assert_eq!(OverlayOptions::parse(text), expected, "{text}");
+        }
+    }
+}
