@@ -21,7 +21,7 @@ use cep_messages::session::HolderRegistration;
 use cep_server::{Demand, RangeServer};
 use cep_session::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
 use cep_session::{Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
-use cep_store::cache::CacheStore;
+use cep_store::cache::{CacheLocation, CacheStore};
 use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
 use tokio::net::TcpListener;
@@ -181,14 +181,10 @@ async fn open_cache_store(
     options: &NodeOptions,
     node: NodeId,
 ) -> Result<Option<CacheStore>, Error> {
-    let default_directory = options.data_directory.join("cache");
-    let directory = options
-        .cache
-        .directory
-        .as_ref()
-        .unwrap_or(&default_directory);
-    let (directory, disk_bytes) = (directory.join(node.to_string()), options.cache.disk_bytes);
-    let store = tokio::task::spawn_blocking(move || CacheStore::open(directory, disk_bytes));
+    let root = options.cache.directory.as_deref();
+    let location = CacheLocation::new(&options.data_directory, root, node);
+    let disk_bytes = options.cache.disk_bytes;
+    let store = tokio::task::spawn_blocking(move || CacheStore::open(location, disk_bytes));
     match store.await.map_err(Error::other)? {
         Ok(store) => Ok(Some(store).filter(|store| store.capacity_bytes() > 0)),
         Err(error) if options.cache.directory.is_some() => Err(Error::other(error)),

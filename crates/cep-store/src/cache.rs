@@ -3,6 +3,8 @@
 //! Nothing is synced or trusted. The caller verifies the records whenever it has read them, so any
 //! file may be deleted or damaged at any time.
 
+mod location;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -14,6 +16,7 @@ use cep_messages::cache::{CHUNK_SHIFT, CacheSize, Chunk, Line, get_min_victim_id
 use lru::LruCache;
 use parking_lot::Mutex;
 
+pub use self::location::CacheLocation;
 use crate::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
 use crate::files::ignore_not_found;
 use crate::io_error::{IoContext, IoError};
@@ -31,7 +34,7 @@ const MAX_CHECKED_FILE_COUNT: usize = 64;
 
 /// The chunk files of one node. Methods block on disk I/O unless they say otherwise.
 pub struct CacheStore {
-    directory: PathBuf,
+    location: CacheLocation,
     capacity_bytes: u64,
     /// Held while files change, and before `index`. It has the chunks whose files
     /// [`Self::enforce_limits`] has yet to check in its current pass.
@@ -96,10 +99,17 @@ impl Index {
 }
 
 impl CacheStore {
-    /// Creates or lists `directory`. The default capacity is a tenth of the space that would be
-    /// free without the cache. Lines beyond the capacity are deleted.
-    pub fn open(directory: PathBuf, capacity_bytes: Option<u64>) -> Result<Self, IoError> {
-        fs::create_dir_all(&directory).context("create", &directory)?;
+    /// Creates or lists the directory of `location`. The default capacity is a tenth of the space
+    /// that would be free without the cache. Lines beyond the capacity are deleted, and so are the
+    /// node's former caches, to which no removal of a version would apply.
+    pub fn open(location: CacheLocation, capacity_bytes: Option<u64>) -> Result<Self, IoError> {
+        for directory in location.list_former_directories() {
+            if let Err(error) = ignore_not_found(remove_cache(&directory)) {
+                tracing::warn!("cannot delete the former cache {directory:?}: {error}");
+            }
+        }
+        let directory = location.directory.clone();
+        location.create_directory().context("create", &directory)?;
         let mut index = Index {
             lines: LruCache::unbounded(),
             used_bytes: 0,
@@ -114,7 +124,7 @@ impl CacheStore {
         let (available_bytes, _) = measure_disk(&directory).context("access", &directory)?;
         let default_bytes = ((available_bytes + index.used_bytes) / 10).min(MAX_DEFAULT_BYTES);
         let store = Self {
-            directory,
+            location,
             capacity_bytes: capacity_bytes.unwrap_or(default_bytes),
             writer: Mutex::default(),
             index: Mutex::new(index),
@@ -264,10 +274,11 @@ impl CacheStore {
     }
 
     fn update_disk_limit(&self) {
-        let disk = measure_disk(&self.directory);
+        let disk = measure_disk(&self.location.directory);
         // An operator may have deleted the whole directory.
         let disk = disk.or_else(|_| {
-            fs::create_dir_all(&self.directory).and_then(|()| measure_disk(&self.directory))
+            self.location.create_directory()?;
+            measure_disk(&self.location.directory)
         });
         let mut index = self.index.lock();
         index.disk_limit_bytes = disk.map_or(0, |(available_bytes, total_bytes)| {
@@ -312,11 +323,28 @@ impl CacheStore {
     }
 
     fn get_path(&self, chunk: &Chunk) -> PathBuf {
-        self.directory.join(format!(
-            "{}.{}/{}.{}",
-            chunk.version, chunk.line_shift, chunk.segment, chunk.index
-        ))
+        self.location.directory.join(format_path(chunk))
     }
+}
+
+/// Deletes the cache files in `directory`, and then the directory unless it has other files.
+fn remove_cache(directory: &Path) -> io::Result<()> {
+    for (_, chunk, _) in list_files(directory) {
+        let path = directory.join(format_path(&chunk));
+        ignore_not_found(fs::remove_file(&path))?;
+        let _ = path.parent().map(fs::remove_dir);
+    }
+    location::list_owner_files(directory)
+        .iter()
+        .try_for_each(fs::remove_file)?;
+    fs::remove_dir(directory)
+}
+
+fn format_path(chunk: &Chunk) -> String {
+    format!(
+        "{}.{}/{}.{}",
+        chunk.version, chunk.line_shift, chunk.segment, chunk.index
+    )
 }
 
 /// Returns the available and the total bytes of the file system of `path`.
@@ -360,6 +388,7 @@ fn parse_path(relative_path: &str) -> Option<Chunk> {
 
 #[cfg(test)]
 mod tests {
+    use cep_layout::NodeId;
     use cep_messages::cache::MIN_VICTIM_IDLE_TIME;
 
     use super::*;
@@ -378,7 +407,9 @@ mod tests {
     }
 
     fn open_store(directory: &Path, capacity_bytes: u64) -> CacheStore {
-        CacheStore::open(directory.to_owned(), Some(capacity_bytes)).unwrap()
+        let mut location = CacheLocation::new(directory, None, NodeId(1));
+        location.directory = directory.to_owned();
+        CacheStore::open(location, Some(capacity_bytes)).unwrap()
     }
 
     fn append_body(store: &CacheStore, version: u64, index: u64) {
@@ -452,6 +483,41 @@ mod tests {
 
         assert!(read().is_empty() && !store.contains(&chunk));
         assert!(list_indexes(directory.path()).is_empty());
+    }
+
+    #[test]
+    fn new_id_deletes_the_former_caches_of_its_node_and_no_other_file() {
+        for (former_root, root) in [
+            (None, None),
+            (None, Some("shared")),
+            (Some("shared"), Some("shared")),
+            (Some("a/cache"), None),
+        ] {
+            let directory = tempfile::tempdir().unwrap();
+            let fill_cache = |data_directory: &str, root: Option<&str>, node| {
+                let data_directory = directory.path().join(data_directory);
+                fs::create_dir_all(&data_directory).unwrap();
+                let root = root.map(|root| directory.path().join(root));
+                let location = CacheLocation::new(&data_directory, root.as_deref(), NodeId(node));
+                let store = CacheStore::open(location, Some(8 * MIB)).unwrap();
+                append_body(&store, 1, node);
+                store.location.directory
+            };
+            let former = fill_cache("a", former_root, 1);
+            fs::write(former.join("notes.txt"), "text").unwrap();
+            let other = fill_cache("b", former_root.or(Some("a/cache")), 2);
+            assert_eq!(list_indexes(&former), [1].into());
+
+            let current = fill_cache("a", root, 3);
+
+            let actual = [&former, &other, &current].map(|path| list_indexes(path));
+            assert_eq!(
+                actual,
+                [[].into(), [2].into(), [3].into()],
+                "{former_root:?} {root:?}"
+            );
+            assert!(former.join("notes.txt").exists());
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-const MARKER: [u8; 4] = *b"\xceP\x9a1";
+pub(crate) const MARKER: [u8; 4] = *b"\xceP\x9a1";
 const CHECKSUM_BYTES: usize = 16;
 /// The bytes that precede a record's body.
 pub const RECORD_HEADER_BYTES: usize = MARKER.len() + 4 + CHECKSUM_BYTES;

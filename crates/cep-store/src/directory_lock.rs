@@ -26,11 +26,11 @@ use crate::file_lock::{LockMode, try_lock_file};
 use crate::files::ignore_not_found;
 use crate::io_error::{IoContext, IoError};
 
-const LOCK_FILE: &str = "lock";
+pub(crate) const LOCK_FILE: &str = "lock";
 /// Exists while a process waits for the directory. An owner removes it to refuse that process, whose
 /// owner file a cached listing may lack.
-const REQUEST_FILE: &str = "lock.request";
-const OWNER_PREFIX: &str = "lock.owner-";
+pub(crate) const REQUEST_FILE: &str = "lock.request";
+pub(crate) const OWNER_PREFIX: &str = "lock.owner-";
 /// A probe of the lock, or a killed process's exit, holds it briefly, so a new process retries.
 const LOCK_ATTEMPT_COUNT: u32 = 50;
 const RETRY_DELAY: Duration = Duration::from_millis(20);

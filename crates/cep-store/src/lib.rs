@@ -9,6 +9,7 @@ mod filesystem;
 mod fork_guard;
 pub mod holder;
 mod io_error;
+pub mod ownership;
 mod source;
 pub mod worker;
 

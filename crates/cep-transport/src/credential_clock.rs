@@ -36,6 +36,19 @@ impl CredentialClock {
         })
     }
 
+    /// Fails if `directory`, which has no authority yet, has a file other than a record in the place
+    /// of that of `name`.
+    pub(crate) fn check_not_foreign(directory: &Path, name: &str) -> Result<(), ConfigError> {
+        let clock = Self {
+            path: directory.join(DIRECTORY_NAME).join(name),
+        };
+        if clock.path.is_symlink() || matches!(clock.read_time(), Err(ConfigError::DamagedClock(_)))
+        {
+            return Err(ConfigError::AlreadyExists(clock.path));
+        }
+        Ok(())
+    }
+
     /// Returns the recorded time, or 0 if there is no record. Fails if the record is damaged.
     pub fn read_time(&self) -> Result<UnixMilliseconds, ConfigError> {
         let content = match fs::read(&self.path) {

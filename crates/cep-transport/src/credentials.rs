@@ -43,9 +43,12 @@ pub fn init_cluster(directory: &Path, schedulers: &[SchedulerAddress]) -> Result
     if let Some(path) = config_paths
         .iter()
         .chain([&key_path])
-        .find(|path| path.exists())
+        .find(|path| path.symlink_metadata().is_ok())
     {
         return Err(ConfigError::AlreadyExists(path.clone()));
+    }
+    for role in Role::ALL {
+        CredentialClock::check_not_foreign(directory, role.as_str())?;
     }
     fs::create_dir_all(directory).map_err(ConfigError::from_io(directory))?;
     write_private_file(&key_path, &authority.issuer.key().serialize_pem())?;

@@ -34,13 +34,14 @@ use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{create_directories, run_in_parallel};
 use crate::filesystem::DurabilityCache;
 use crate::io_error::IoContext;
+use crate::ownership::{find_foreign_file, is_empty_file, starts_with_record};
 
-/// The entries that a node writes to, except `incoming.lock`, which shows that it has done so.
+/// The entries that a node writes to, except those of its [`DirectoryLock`] and its cache.
 const RESERVED_NAMES: [&str; 9] = [
     "authority",
     "identity",
     "incoming",
-    "lock",
+    "incoming.lock",
     "orphaned",
     "pinning.data",
     "pinning.trees",
@@ -122,18 +123,10 @@ impl NodeDirectory {
 
     /// Refuses a directory that no node has used, if it has content under a name that a node needs.
     fn check_reserved_names(&self) -> Result<(), HolderError> {
-        let path = self.get_incoming_lock_path();
-        if fs::exists(&path).unwrap_or(true)
-            || self.read_identity()?.is_some()
-            || read_optional_index::<Vec<u8>>(&self.root.join("authority"))?.is_some()
-        {
+        if is_empty_file(&self.get_incoming_lock_path()) || self.has_version_index() {
             return Ok(());
         }
-        match RESERVED_NAMES
-            .iter()
-            .map(|name| self.root.join(name))
-            .find(|path| has_foreign_content(path))
-        {
+        match find_foreign_file(&self.root, &RESERVED_NAMES).context("list", &self.root)? {
             None => Ok(()),
             Some(path) => Err(HolderError::Invalid(format!(
                 "{:?} is not the data directory of a node, and has {path:?}, which a node would \
@@ -141,6 +134,16 @@ impl NodeDirectory {
                 self.root
             ))),
         }
+    }
+
+    /// Returns whether a node has stored a version here, even if the other files are lost.
+    fn has_version_index(&self) -> bool {
+        let walk = |name| WalkDir::new(self.root.join(name)).min_depth(2).max_depth(2);
+        let mut entries = ["versions", "orphaned"]
+            .into_iter()
+            .flat_map(walk)
+            .flatten();
+        entries.any(|entry| is_version_file(entry.path()) && starts_with_record(entry.path()))
     }
 
     /// Returns whether a reboot keeps the locked directory.
@@ -233,20 +236,6 @@ impl NodeDirectory {
 
     pub(super) fn get_incoming_directory(&self) -> PathBuf {
         self.root.join("incoming")
-    }
-}
-
-/// Returns whether a nonempty file at or below `path` is neither a publication's nor a version's.
-fn has_foreign_content(path: &Path) -> bool {
-    match fs::read_dir(path) {
-        Ok(entries) => entries
-            .flatten()
-            .any(|entry| entry.path().is_symlink() || has_foreign_content(&entry.path())),
-        Err(_) => {
-            !is_version_file(path)
-                && !is_publication_file(path)
-                && path.metadata().is_ok_and(|metadata| metadata.len() > 0)
-        }
     }
 }
 

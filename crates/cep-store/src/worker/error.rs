@@ -27,6 +27,19 @@ pub enum StoreError {
     },
     #[error("{path:?} already exists; {OVERWRITE_ADVICE}")]
     OutputExists { path: PathBuf },
+    #[error(
+        "cannot keep the state of the output in {directory:?}: {path:?} {reason}; move it away, or \
+         choose another output"
+    )]
+    ForeignState {
+        directory: PathBuf,
+        path: PathBuf,
+        reason: &'static str,
+    },
+    #[error(
+        "{path:?} already exists, and is no index of cep; move it away, or choose another output"
+    )]
+    ForeignIndex { path: PathBuf },
     #[error("{path:?} holds the state of another request; use --overwrite to discard it")]
     OtherRequest { path: PathBuf },
     #[error("{path:?} does not match its request: {reason}; `cep get` with {OVERWRITE_ADVICE}")]
@@ -88,6 +101,8 @@ impl StoreError {
             Self::InvalidOutput { .. }
             | Self::OutputNameTooLong { .. }
             | Self::OutputExists { .. }
+            | Self::ForeignState { .. }
+            | Self::ForeignIndex { .. }
             | Self::OtherRequest { .. }
             | Self::OutputMismatch { .. }
             | Self::NoState { .. }

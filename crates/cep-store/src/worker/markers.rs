@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cep_layout::Hash;
 
@@ -10,6 +10,7 @@ use super::error::StoreError;
 use super::state::{StatePaths, StoredRequest, get_metadata, remove_path};
 use crate::files::write_file;
 use crate::io_error::IoContext;
+use crate::ownership::is_empty_file;
 
 const DIGEST_PREFIX: &str = "digest-";
 const OWNER_PREFIX: &str = "output-";
@@ -110,11 +111,29 @@ impl StatePaths {
     fn list_markers(&self, prefix: &str) -> Result<Vec<PathBuf>, StoreError> {
         let mut paths = Vec::new();
         for entry in self.directory.read_dir().context("list", &self.directory)? {
-            let name = entry.context("list", &self.directory)?.file_name();
-            if name.to_string_lossy().starts_with(prefix) {
-                paths.push(self.directory.join(name));
+            let entry = entry.context("list", &self.directory)?;
+            if entry.file_name().to_string_lossy().starts_with(prefix)
+                && has_marker_name(&entry.path())
+            {
+                paths.push(entry.path());
             }
         }
         Ok(paths)
     }
+}
+
+/// Returns whether `path` is the marker of a digest or of an output.
+pub(super) fn is_marker(path: &Path) -> bool {
+    has_marker_name(path) && is_empty_file(path)
+}
+
+fn has_marker_name(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    (name.starts_with(DIGEST_PREFIX) || name.starts_with(OWNER_PREFIX)) && ends_with_hash(&name)
+}
+
+/// Returns whether `name` ends with a hyphen and the 64 hexadecimal digits of a hash.
+pub(super) fn ends_with_hash(name: &str) -> bool {
+    let suffix = name.rsplit_once('-');
+    suffix.is_some_and(|(_, digits)| blake3::Hash::from_hex(digits).is_ok())
 }

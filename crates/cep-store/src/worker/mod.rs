@@ -5,6 +5,7 @@
 //! | File | Content |
 //! |---|---|
 //! | `lock` | Empty; locked until the output is complete |
+//! | `cep-state` | Empty; shows that the directory is not a user's |
 //! | `writer` | A random token of the run that writes the payload |
 //! | `request` | The [`StoredRequest`] |
 //! | `payload` | The future output, a file or a directory |
@@ -26,6 +27,7 @@
 mod block_index;
 mod blocks;
 mod cancellation;
+mod claim;
 mod error;
 mod existing_output;
 mod extraction;

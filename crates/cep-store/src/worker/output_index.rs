@@ -155,6 +155,20 @@ impl Index {
 
 /// Returns whether `path` is an index, as opposed to nothing or a file of the user.
 fn is_index(path: &Path) -> Result<bool, StoreError> {
+    Ok(read_header(path)? == HEADER.as_bytes())
+}
+
+/// Returns whether `path` is a regular file with what a crash can leave of an index.
+fn is_damaged_index(path: &Path) -> Result<bool, StoreError> {
+    let header = read_header(path)?;
+    Ok(
+        get_metadata(path)?.is_some_and(|metadata| metadata.is_file())
+            && (HEADER.as_bytes().starts_with(&header) || header.iter().all(|&byte| byte == 0)),
+    )
+}
+
+/// Returns at most as many bytes as [`HEADER`] has, and none unless `path` is a file.
+fn read_header(path: &Path) -> Result<Vec<u8>, StoreError> {
     let mut header = Vec::new();
     let is_file = match fs::metadata(path) {
         Err(error)
@@ -172,7 +186,7 @@ fn is_index(path: &Path) -> Result<bool, StoreError> {
             .and_then(|file| file.take(HEADER.len() as u64).read_to_end(&mut header))
             .context("read", path)?;
     }
-    Ok(header == HEADER.as_bytes())
+    Ok(header)
 }
 
 impl WorkerStore {
@@ -286,10 +300,14 @@ impl OutputLock {
         }
         check_name_length(&self.paths.output, INDEX_SUFFIX)?;
         let path = self.paths.get_index_path();
-        if !self.overwrite && get_metadata(&path)?.is_some() && !self.has_output_index()? {
-            return Err(StoreError::OutputExists { path });
+        if get_metadata(&path)?.is_none() || self.has_output_index()? {
+            return Ok(());
         }
-        Ok(())
+        match is_damaged_index(&path)? {
+            false => Err(StoreError::ForeignIndex { path }),
+            true if self.overwrite => Ok(()),
+            true => Err(StoreError::OutputExists { path }),
+        }
     }
 
     pub(super) fn has_output_index(&self) -> Result<bool, StoreError> {

@@ -31,6 +31,7 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The limit of a path component on Linux.
 const MAX_NAME_BYTES: usize = 255;
+pub(super) const LOCK_NAME: &str = "lock";
 const STATE_SUFFIX: &str = ".cep";
 pub(super) const INDEX_SUFFIX: &str = ".index.json";
 
@@ -135,7 +136,7 @@ impl StatePaths {
     }
 
     fn get_lock_path(&self) -> PathBuf {
-        self.directory.join("lock")
+        self.directory.join(LOCK_NAME)
     }
 
     pub fn get_index_path(&self) -> PathBuf {
@@ -227,6 +228,7 @@ impl OutputLock {
             paths.cancellation.check_active()?;
             std::thread::sleep(LOCK_POLL_INTERVAL);
         }
+        let has_state = paths.check_ownership()?;
         if paths.get_output_metadata()?.is_some()
             && !overwrite
             && get_metadata(&paths.directory)?.is_none()
@@ -247,6 +249,7 @@ impl OutputLock {
             token: None,
             has_displaced_writer: false,
         };
+        lock.paths.claim_directory(has_state)?;
         lock.stored_request = lock.load_request()?;
         Ok(lock)
     }
@@ -289,15 +292,9 @@ impl OutputLock {
             return;
         };
         self.remove_token();
-        let lock_path = self.paths.get_lock_path();
-        let entries = fs::read_dir(&self.paths.directory);
         // If the user has removed the directory, the one at its path belongs to another owner.
-        if entries.is_ok_and(|entries| entries.count() == 1)
-            && is_file_at(&file, &lock_path).unwrap_or(false)
-        {
-            // An empty state directory that stays behind is harmless.
-            let _ = fs::remove_file(lock_path);
-            let _ = fs::remove_dir(&self.paths.directory);
+        if is_file_at(&file, &self.paths.get_lock_path()).unwrap_or(false) {
+            self.paths.remove_unused_directory();
         }
         // A forked child may share the descriptor, so closing it need not end the lock.
         let _ = unlock_file(&file);

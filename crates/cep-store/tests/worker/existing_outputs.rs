@@ -290,7 +290,7 @@ fn file_of_the_user_at_the_index_path_is_refused_before_the_transfer() {
     fs::write(output.path.with_file_name("out.index.json"), "{}").unwrap();
     assert_error!(
         output.try_open_with_index(&Version::generate_file(1).select(None)),
-        OutputExists
+        ForeignIndex
     );
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use cep_layout::RangeSet;
-use cep_store::worker::{OutputForm, StoreError, WorkerStore, verify_output};
+use cep_store::worker::{OutputForm, OutputLock, StoreError, WorkerStore, verify_output};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -190,9 +190,12 @@ fn payload_modified_during_a_small_transfer_is_repaired() {
 fn full_disk_is_reported_as_such() {
     let run = Interrupted::new();
     let journal_path = run.output.get_state_path("journal");
+    // Acquiring the lock would refuse the link.
+    let lock = OutputLock::acquire(&run.output.path, false).unwrap();
     fs::remove_file(&journal_path).unwrap();
     std::os::unix::fs::symlink("/dev/full", &journal_path).unwrap();
-    let store = run.open();
+    let layout = run.version.select(Some(&run.offsets));
+    let store = run.output.open_locked(&layout, lock).unwrap();
     let error = pull_block(&store, &run.version, 0, (0..1).into()).unwrap_err();
     assert!(error.to_string().contains("the disk is full"), "{error}");
     assert_eq!(store.sync().unwrap(), 0);

@@ -110,7 +110,7 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
             path.display()
         )));
     }
-    if !overwrite && path.exists() {
+    if !overwrite && path.symlink_metadata().is_ok() {
         return Err(build_invalid_error(format_args!(
             "{} exists; pass --overwrite to replace it",
             path.display()

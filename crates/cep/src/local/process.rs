@@ -55,6 +55,12 @@ impl ProcessFiles {
         &self.name
     }
 
+    /// Returns the files that a start of the process writes to.
+    pub fn list_paths(&self) -> [PathBuf; 3] {
+        let pid_path = self.data_directory.join("pid");
+        [pid_path, self.lock_path.clone(), self.log_path.clone()]
+    }
+
     /// Runs `command` in the background. Returns `None` if the process is already running.
     pub fn start_unless_running(&self, mut command: Command) -> Result<Option<Child>> {
         if self.read_pid().is_some_and(has_pending_kill) {

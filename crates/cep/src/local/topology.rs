@@ -6,7 +6,7 @@
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use cep_transport::SchedulerAddress;
@@ -14,6 +14,7 @@ use cep_transport::credentials::init_cluster;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
+use super::process::ProcessFiles;
 use crate::exit::build_invalid_error;
 
 /// The configuration for commands, which has publisher rights.
@@ -96,10 +97,16 @@ impl Topology {
         if topology.members.len() == scheduler_count + node_count {
             return Ok(topology);
         }
+        let previous_count = topology.members.len();
         topology
             .add_members(scheduler_count, node_count)
             .context("cannot allocate ports")?;
+        for member in &topology.members[previous_count..] {
+            check_absent(ProcessFiles::new(directory, &member.name).list_paths())?;
+        }
         if is_new {
+            let temporary_path = cep_store::files::append_suffix(&path, ".tmp");
+            check_absent([directory.join(CLIENT_CONFIG_FILE), temporary_path])?;
             topology.write_credentials(directory)?;
         }
         cep_store::files::write_atomically(&path, toml::to_string(&topology)?.as_bytes())?;
@@ -195,5 +202,16 @@ impl Topology {
         let copy = cep_store::files::copy_file(&source, &directory.join(CLIENT_CONFIG_FILE))?;
         cep_store::files::sync_file(&copy)?;
         Ok(())
+    }
+}
+
+/// Fails if a user has a file at one of `paths`, which the cluster has yet to create.
+fn check_absent<const COUNT: usize>(paths: [PathBuf; COUNT]) -> Result<()> {
+    match paths.iter().find(|path| path.symlink_metadata().is_ok()) {
+        None => Ok(()),
+        Some(path) => Err(build_invalid_error(format!(
+            "{} already exists, and the cluster would change it; move it away, or use an empty directory",
+            path.display()
+        ))),
     }
 }

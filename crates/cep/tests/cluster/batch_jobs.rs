@@ -302,7 +302,8 @@ fn worker_whose_disk_blocks_prints_progress_and_ends_on_sigterm() {
         ("index", 0..=7, "the disk has not completed"),
     ] {
         // Opening one end of a FIFO blocks, like any call on a file system that hangs.
-        let script = format!("mkdir {name}.cep && mkfifo {name}.cep/{name}");
+        let script =
+            format!("mkdir {name}.cep && touch {name}.cep/cep-state && mkfifo {name}.cep/{name}");
         cluster.build_script(&script).expect_success();
         let get = format!("get ocean@v1 --output {name} --index --json");
         let mut worker = cluster.cep(&get).spawn();

@@ -17,7 +17,7 @@ fn blocked_list_of_unavailable_ranges_goes_into_the_last_line() {
     let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, 300_000));
     cluster.kill("node-0");
     cluster
-        .build_script("mkdir output.cep && mkfifo output.cep/unavailable.json.tmp")
+        .build_script("mkdir output.cep && touch output.cep/cep-state && mkfifo output.cep/unavailable.json.tmp")
         .expect_success();
 
     let get = "get ocean@v1 --range 0:1:2:150000 --output output --json --stall-timeout 40s";

@@ -279,3 +279,19 @@ fn rm_deletes_the_caches_also_of_a_stopped_node() {
         fixture.list_cache_files().is_empty()
     });
 }
+
+#[test]
+fn node_with_a_new_id_keeps_no_cache_of_a_removed_version() {
+    let fixture = Fixture::start_warm();
+    fixture.restart_nodes(|| {
+        for name in ["node-1", "node-2"] {
+            fixture
+                .cluster
+                .write_file(&format!("cluster/{name}/identity"), "");
+        }
+    });
+
+    fixture.cluster.cep("rm ocean@v1").expect_success();
+
+    wait_until("the removal", || fixture.list_cache_files().is_empty());
+}

@@ -34,3 +34,4 @@ mod standard_streams;
 mod status_page;
 mod streams;
 mod thread_limit;
+mod user_files;

@@ -28,6 +28,7 @@ use cep_store::directory_lock::{DirectoryLock, LockError};
 use cep_store::files::{
     append_suffix, create_directories, ignore_not_found, sync_directory, sync_file,
 };
+use cep_store::ownership::find_foreign_file;
 use cep_transport::SchedulerAddress;
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use parking_lot::Mutex;
@@ -59,6 +60,8 @@ pub enum StorageError {
     Io(#[from] io::Error),
     #[error("another scheduler process is using it")]
     Locked,
+    #[error("no scheduler has used it, and one would change {0:?}; use an empty directory")]
+    ForeignFile(PathBuf),
     #[error("it belongs to {0}")]
     WrongOwner(String),
     #[error("file `{file}`: {cause}")]
@@ -207,6 +210,11 @@ struct Directory {
 
 impl Directory {
     fn lock(&self) -> Result<DirectoryLock, StorageError> {
+        if let Some(path) =
+            find_foreign_file(&self.path, &[IDENTITY_FILE, LOG_FILE, SNAPSHOT_FILE])?
+        {
+            return Err(StorageError::ForeignFile(path));
+        }
         create_directories(&self.path)?;
         // An earlier process, or the operator, may have created the directory without an fsync.
         sync_directory(&self.path.join(".."))?;

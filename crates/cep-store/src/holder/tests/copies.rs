@@ -66,16 +66,20 @@ fn each_run_restores_a_deleted_version_directory() {
 
 #[test]
 fn new_node_refuses_a_directory_with_content_under_its_names() {
-    for (name, is_accepted) in [
-        ("versions/1/a.nc", false),
-        ("identity", false),
-        ("versions/1/1.segments", true),
-        ("a.nc", true),
+    let (text, mut record) = (b"content".to_vec(), Vec::new());
+    crate::checksummed_record::append_record(&mut record, &[]);
+    record.pop();
+    for (name, content, is_accepted) in [
+        ("versions/1/a.nc", &record, false),
+        ("identity", &text, false),
+        ("versions/1/1.segments", &text, false),
+        ("versions/1/1.segments", &record, true),
+        ("a.nc", &text, true),
     ] {
         let root = tempfile::tempdir().unwrap();
         let path = root.path().join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, b"content").unwrap();
+        fs::write(path, content).unwrap();
 
         for _ in 0..2 {
             let store = HolderStore::open(NodeDirectory::new(root.path()), NonZeroUsize::MIN);

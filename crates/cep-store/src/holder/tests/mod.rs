@@ -98,7 +98,10 @@ impl Fixture {
 
     fn open(directory: TempDir, content: Vec<u8>) -> Self {
         let node_directory = NodeDirectory::new(directory.path().join("node"));
-        let store = Arc::new(HolderStore::open(node_directory, NonZeroUsize::MIN).unwrap());
+        let mut store = HolderStore::open(node_directory, NonZeroUsize::MIN).unwrap();
+        // The temporary directory may be on tmpfs.
+        store.trust_volatile_storage();
+        let store = Arc::new(store);
         let (writer, path) = (HolderWriter::new(store.clone()), directory.path().join("a"));
         Self {
             store,

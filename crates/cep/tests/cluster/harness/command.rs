@@ -25,6 +25,9 @@ pub struct Invocation {
 
 impl Invocation {
     pub fn new(mut command: Command) -> Self {
+        if rustix::fs::statfs(std::env::temp_dir()).unwrap().f_type == libc::TMPFS_MAGIC {
+            command.env("CEP_TRUST_VOLATILE_STORAGE", "1");
+        }
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         Self { command }
     }
