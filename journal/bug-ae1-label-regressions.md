@@ -18,3 +18,5 @@ Reading all times while opening would make every such dataset wait for bytes tha
 
 The first fix of AE2 took `frame 000001` and `juno0001` for dates, which mixed or refused ranks (AJ1 and AJ2 of the model tester `check-repairs`).
 The pattern now needs a valid month. The tests are `text_counter_counts_as_date.py` and `host_name_counts_as_date.py`.
+
+AE3 and AE6 were later fixed by [the rules for shared indexes](dataset-rules.md).

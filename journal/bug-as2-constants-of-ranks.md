@@ -1,4 +1,4 @@
-# AS2 (open): ranks with a constant of their own are refused
+# AS2: ranks with a constant of their own are refused
 
 **Found by.** The model tester `check-workers`, in the fix of AM1.
 
@@ -10,4 +10,4 @@
 
 **Untried fix.** Accept a value that is constant over several files of each rank. With one file for each rank, it cannot be told from a label.
 
-**Test.** `python/static_metadata_of_ranks_is_refused.py`, expected to fail.
+**Resolution.** [`share_index`](dataset-rules.md) has replaced that check. The test is `python/static_metadata_of_ranks_is_refused.py`.

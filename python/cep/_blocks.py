@@ -39,13 +39,10 @@ class _BlockPrefetch(Prefetch):
         indexes: DimensionIndexes,
     ) -> None:
         self._subset, self._requests = combined.select_subset(names, indexes)
-        self._check = combined.plan_label_check(self._requests)
-        super().__init__(storage, [*self._requests.values(), *self._check.requests])
+        super().__init__(storage, list(self._requests.values()))
 
     def wait_for_block(self) -> xr.Dataset:
-        arrays = self.wait_for_arrays()
-        self._check.check_values(arrays[len(self._requests) :])
-        for name, values in zip(self._requests, arrays, strict=False):
+        for name, values in zip(self._requests, self.wait_for_arrays(), strict=True):
             self._subset.variables[name].data = values
         return self._subset
 

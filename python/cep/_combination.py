@@ -4,22 +4,22 @@ import itertools
 from collections import defaultdict
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
 from xarray.core import indexing
 
-from cep._concatenation import File, Placement, plan_concatenation
+from cep._concatenation import File, Placement, place_files
 from cep._coordinates import DimensionIndexes, find_indexes
 from cep._formats import open_encoded_dataset
 from cep._indexes import Indexes, convert_to_indexer
-from cep._labels import LabelCheck, Labels
-from cep._order_check import find_unconfirmed_files
+from cep._shared_indexes import UnconfirmedPlacement, check_placement
 from cep._storage import Storage
 from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype, list_selected_tiles
 from cep._times import decode_dataset
+from cep._units import normalize_units
 from cep.errors import InvalidRequestError
 
 # The attributes that give a stored value its meaning.
@@ -37,6 +37,23 @@ _SUBDOMAIN_PREFIX = "DOMAIN_"
 _SCALAR_DIMENSION = "/scalar"
 
 
+@dataclass
+class DatasetOptions:
+    """The arguments of `read_dataset` that say which files form a dataset, and how."""
+
+    urls: list[str]
+    group: str | None
+    concat_dim: str | None
+    share_index: bool | str | None
+    decode_options: Mapping[str, Any]
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.share_index, bool | str | None):
+            raise TypeError(f"share_index is {self.share_index!r}; expected a bool or a name")
+        if self.share_index is not None and self.concat_dim is None:
+            raise InvalidRequestError(f"share_index={self.share_index!r} needs concat_dim")
+
+
 class CombinedDataset(NamedTuple):
     """A decoded `dataset`. Each variable without an index takes its values from `arrays`."""
 
@@ -45,7 +62,9 @@ class CombinedDataset(NamedTuple):
     compares_copies: bool
     placement_errors: Mapping[tuple[str, Hashable], str]
     """Why the position of a file along a dimension is unknown, by its URL and that dimension."""
-    labels: Labels | None
+    variable_errors: Mapping[Hashable, str]
+    """Why the files of a variable cannot be combined. Only a selection that has it fails."""
+    unconfirmed_placement: UnconfirmedPlacement | None
 
     def select_variables(self, names: list[str] | None) -> xr.Dataset:
         """Returns the variables `names` with their coordinates. None stands for all."""
@@ -68,17 +87,22 @@ class CombinedDataset(NamedTuple):
         """Returns the indexes that `labels` and `positions` select for the variables `names`."""
 
         def load_coordinate(name: Hashable, indexes: DimensionIndexes) -> xr.Variable:
+            self._check_variable(name)
             variable = self.dataset.variables[name]
             if name in self.dataset.xindexes:
                 return variable
             array = self._select_copies(name, self._rank_files(names, indexes, [name]))
-            if not array.gap_cause:
-                array = replace(array, gap_cause="sel needs all of its values, so use isel")
-            return variable.copy(deep=False, data=array.load_values(list(map(range, array.shape))))
+            array = replace(array, gap_cause="sel needs all of its values, so use isel")
+            key = list(map(range, array.shape))
+            self._check_placements((array, key), variable.dims)
+            return variable.copy(deep=False, data=array.load_values([*key]))
 
-        return find_indexes(
+        indexes = find_indexes(
             self.dataset, load_coordinate, labels or {}, positions or {}, method, tolerance
         )
+        if self.unconfirmed_placement is not None:
+            self.unconfirmed_placement.check_selection(self.select_variables(names), indexes)
+        return indexes
 
     def select_subset(
         self, names: list[str] | None, indexes: DimensionIndexes
@@ -89,6 +113,7 @@ class CombinedDataset(NamedTuple):
         requests: dict[Hashable, ArrayRequest] = {}
         ranks = self._rank_files(names, indexes, dataset.coords.keys() - dataset.xindexes.keys())
         for name, variable in dataset.variables.items():
+            self._check_variable(name)
             key = _build_key(variable, indexes)
             variables[name] = _index_variable(variable, key)
             if name not in dataset.xindexes:
@@ -103,22 +128,15 @@ class CombinedDataset(NamedTuple):
             )
         return subset, requests
 
+    def _check_variable(self, name: Hashable) -> None:
+        if message := self.variable_errors.get(name):
+            raise InvalidRequestError(message)
+
     def _check_placements(self, request: ArrayRequest, dimensions: Sequence[Hashable]) -> None:
         tiles = list_selected_tiles([request]) if self.placement_errors else []
         for tile, dimension in itertools.product(tiles, dimensions):
             if message := self.placement_errors.get((tile.url, dimension)):
                 raise InvalidRequestError(message)
-
-    def plan_label_check(self, requests: Mapping[Hashable, ArrayRequest]) -> LabelCheck:
-        """Returns a check that fails if `requests` would put two steps at one index."""
-        if self.labels is None:
-            return LabelCheck()
-        urls, indexes = set[str](), np.empty(0, np.intp)
-        for name, (array, key) in requests.items():
-            if self.labels.dimension in (dimensions := self.dataset.variables[name].dims):
-                urls.update(tile.url for tile in list_selected_tiles([(array, key)]))
-                indexes = np.asarray(key[dimensions.index(self.labels.dimension)], np.intp)
-        return self.labels.plan_check(urls, indexes)
 
     def _rank_files(
         self, names: list[str] | None, indexes: DimensionIndexes, coordinates: Iterable[Hashable]
@@ -205,22 +223,17 @@ def expand_iterators(decode_options: Mapping[str, Any]) -> dict[str, Any]:
 
 @contextmanager
 def open_combined_dataset(
-    storage: Storage,
-    urls: Sequence[str],
-    group: str | None,
-    concat_dim: str | None,
-    decode_options: Mapping[str, Any],
-    stored_format: int | None = None,
+    storage: Storage, options: DatasetOptions, stored_format: int | None = None
 ) -> Iterator[CombinedDataset]:
     """Decodes each file by its own attributes, and then places it among the others.
 
-    `stored_format` is that of an existing download, which opens without the checks that its release
-    lacked. Format 1 has one copy of each coordinate.
+    `stored_format` is that of an existing download, which has passed the checks of its release and
+    opens without any. Format 1 has one copy of each coordinate.
     """
-    decode_options = expand_iterators(decode_options)
+    decode_options = expand_iterators(options.decode_options)
     with ExitStack() as stack:
-        files, group = [], (group or "").strip("/")
-        for url in urls:
+        files, group = [], (options.group or "").strip("/")
+        for url in options.urls:
             encoded = stack.enter_context(open_encoded_dataset(storage, url, group))
             dataset = (
                 decode_dataset(url, encoded, decode_options)
@@ -228,27 +241,21 @@ def open_combined_dataset(
                 else xr.decode_cf(encoded, **decode_options)
             )
             files.append(File(url, dataset, encoded.arrays, {}))
-            if len(urls) > 1:
+            if len(options.urls) > 1:
                 encoded.release_handle()
-        dropped = decode_options.get("drop_variables")
-        dropped_names = {dropped} if isinstance(dropped, str | None) else set(dropped)
-        yield _combine_files(storage, files, concat_dim, stored_format, dropped_names)
+        yield _combine_files(storage, files, options, stored_format)
 
 
 def _combine_files(
-    storage: Storage,
-    files: list[File],
-    concat_dim: str | None,
-    stored_format: int | None,
-    dropped_names: Container[Hashable],
+    storage: Storage, files: list[File], options: DatasetOptions, stored_format: int | None
 ) -> CombinedDataset:
     compares_copies, is_checked = stored_format != 1, stored_format is None
+    concat_dim = options.concat_dim
     attributes = files[0].dataset.attrs
     sizes: dict[Hashable, int] = {}
     if len(files) > 1 and (sizes := _place_subdomains(files)):
         attributes = {k: v for k, v in attributes.items() if not k.startswith(_SUBDOMAIN_PREFIX)}
     placement_errors = _find_unplaced_subdomains(files, sizes) if is_checked else {}
-    labels = None
     variables: dict[Hashable, xr.Variable] = {}
     for dimension in dict.fromkeys(name for file in files for name in file.dataset.sizes):
         if dimension != concat_dim and dimension not in sizes:
@@ -257,39 +264,44 @@ def _combine_files(
                 variables[dimension] = coordinate
             sizes[dimension] = variables.get(dimension, members[0].dataset).sizes[dimension]
     is_new_dimension = all(concat_dim not in file.dataset.sizes for file in files)
-    gap_cause, conflict_remedy = "", "select fewer files or variables, or use drop_variables"
+    unconfirmed = None
+    conflict_remedy = "select fewer files or variables, or use drop_variables"
     if concat_dim is None:
         conflict_remedy = f"pass concat_dim, {conflict_remedy}"
     else:
-        concatenation = plan_concatenation(files, concat_dim, compares_copies)
-        if checks_order := is_checked and not concatenation.is_labeled:
-            for url, message in find_unconfirmed_files(concatenation).items():
-                placement_errors[url, concat_dim] = message
-        concatenation.place_files()
-        if checks_order:
-            labels = Labels(storage, concatenation.files, concat_dim, dropped_names)
-        sizes[concat_dim] = concatenation.length
-        gap_cause = next(iter(concatenation.ambiguities.values()), "")
+        members, sizes[concat_dim] = place_files(
+            files, concat_dim, options.share_index is not False, stored_format
+        )
+        if is_checked:
+            unconfirmed = check_placement(storage, members, concat_dim, options.share_index)
 
     members_by_name = defaultdict(list)
     for file in files:
         for name in file.dataset.variables:
             members_by_name[name].append(file)
     coordinate_names = {name for file in files for name in file.dataset.coords}
-    arrays = {}
+    arrays, variable_errors = {}, {}
     for name, members in members_by_name.items():
         if name in variables:
+            try:
+                _check_attributes(members, name)
+            except InvalidRequestError as error:
+                variable_errors[name] = str(error)
             continue
         dimensions = members[0].dataset.variables[name].dims
         is_coordinate = name in coordinate_names and name != concat_dim
         if concat_dim is not None and is_new_dimension and not is_coordinate:
             dimensions = (concat_dim, *dimensions)
-        tiles = _build_tiles(members, name, dimensions)
-        dtype = find_common_dtype(str(name), [tile.decoded.dtype for tile in tiles])
-        shape = tuple(sizes[dimension] for dimension in dimensions)
-        arrays[name] = TiledArray(
-            storage, str(name), shape, dtype, tiles, gap_cause, conflict_remedy
-        )
+        shape, first = tuple(sizes[item] for item in dimensions), members[0].dataset.variables[name]
+        try:
+            _check_attributes(members, name)
+            tiles = _build_tiles(members, name, dimensions)
+            dtype = find_common_dtype(str(name), [tile.decoded.dtype for tile in tiles])
+        except InvalidRequestError as error:
+            if dimensions == (name,):
+                raise
+            variable_errors[name], tiles, dtype = str(error), [], first.dtype
+        arrays[name] = TiledArray(storage, str(name), shape, dtype, tiles, "", conflict_remedy)
         values = indexing.LazilyIndexedArray(arrays[name])
         variables[name] = xr.Variable(dimensions, values, *_combine_metadata(members, name))
     dataset = xr.Dataset({name: variables[name] for name in members_by_name}, attrs=attributes)
@@ -298,7 +310,9 @@ def _combine_files(
     if concat_dim is not None and is_new_dimension:
         # NetCDF-3 allows only the first dimension of a variable to be unlimited.
         dataset.encoding.pop("unlimited_dims", None)
-    return CombinedDataset(dataset, arrays, compares_copies, placement_errors, labels)
+    return CombinedDataset(
+        dataset, arrays, compares_copies, placement_errors, variable_errors, unconfirmed
+    )
 
 
 def _index_variable(variable: xr.Variable, key: Sequence[Indexes | int]) -> xr.Variable:
@@ -372,10 +386,10 @@ def _place_by_coordinate(files: list[File], dimension: Hashable) -> xr.Variable 
                     f"{first.url} and {file.url}; pass concat_dim={dimension!r}"
                 )
         return None
-    metadata = _combine_metadata(files, dimension)
     indexes = [file.dataset.get_index(dimension) for file in files]
     if all(index.equals(indexes[0]) for index in indexes[1:]):
         return first.dataset.variables[dimension]
+    _check_attributes(files, dimension)
     coordinates = [file.dataset.variables[dimension].values for file in files]
     find_common_dtype(str(dimension), [values.dtype for values in coordinates])
     union = np.unique(np.concatenate(coordinates))
@@ -390,7 +404,8 @@ def _place_by_coordinate(files: list[File], dimension: Hashable) -> xr.Variable 
             )
         origin = int(positions[0]) if len(values) else 0
         file.placements[dimension] = Placement(origin, range(origin, origin + len(values)))
-    return xr.Variable([dimension], union[::-1] if is_descending else union, *metadata)
+    union = union[::-1] if is_descending else union
+    return xr.Variable([dimension], union, *_combine_metadata(files, dimension))
 
 
 def _build_tiles(files: list[File], name: Hashable, dimensions: tuple[Hashable, ...]) -> list[Tile]:
@@ -401,7 +416,7 @@ def _build_tiles(files: list[File], name: Hashable, dimensions: tuple[Hashable, 
         if decoded.dims != expected_dimensions:
             raise InvalidRequestError(
                 f"variable {name!r} has the dimensions {decoded.dims} in {file.url}, but "
-                f"{expected_dimensions} in {files[0].url}"
+                f"{expected_dimensions} in {files[0].url}; read those files separately"
             )
         placements = [
             file.placements.get(dimension) or Placement(0, range(file.dataset.sizes[dimension]))
@@ -413,24 +428,33 @@ def _build_tiles(files: list[File], name: Hashable, dimensions: tuple[Hashable, 
     return tiles
 
 
+def _check_attributes(files: list[File], name: Hashable) -> None:
+    """Fails unless the values of the variable `name` have one meaning in all `files`."""
+    first = files[0].dataset.variables[name].attrs
+    for file in files[1:]:
+        attributes = file.dataset.variables[name].attrs
+        if key := _find_difference(first, attributes, _VALUE_ATTRIBUTES):
+            raise InvalidRequestError(
+                f"variable {name!r} has {key}={attributes.get(key)!r} in {file.url}, but "
+                f"{first.get(key)!r} in {files[0].url}; read those files separately, or pass "
+                f"drop_variables={name!r}"
+            )
+
+
 def _combine_metadata(files: list[File], name: Hashable) -> tuple[dict[Any, Any], dict[Any, Any]]:
     """Returns the attributes of a variable, and its encoding if that suits all `files`."""
-    first = files[0].dataset.variables[name]
-    encoding = first.encoding
-    for file in files[1:]:
-        variable = file.dataset.variables[name]
-        if key := _find_difference(first.attrs, variable.attrs, _VALUE_ATTRIBUTES):
-            raise InvalidRequestError(
-                f"variable {name!r} has {key}={variable.attrs.get(key)!r} in {file.url}, but "
-                f"{first.attrs.get(key)!r} in {files[0].url}"
-            )
-        if _find_difference(first.encoding, variable.encoding, (*_VALUE_ATTRIBUTES, "dtype")):
-            encoding = {}
-    return first.attrs, encoding
+    first, *others = (file.dataset.variables[name] for file in files)
+    keys = (*_VALUE_ATTRIBUTES, "dtype")
+    is_common = not any(_find_difference(first.encoding, item.encoding, keys) for item in others)
+    return first.attrs, first.encoding if is_common else {}
 
 
 def _find_difference(
     left: Mapping[Any, Any], right: Mapping[Any, Any], keys: Sequence[str]
 ) -> str | None:
-    # Unlike a comparison of the values, this one takes NaN as equal to itself.
-    return next((key for key in keys if str(left.get(key)) != str(right.get(key))), None)
+    for key in keys:
+        # Unlike a comparison of the values, this one takes NaN as equal to itself.
+        texts = {str(left.get(key)), str(right.get(key))}
+        if len(texts) > 1 and (key != "units" or len(set(map(normalize_units, texts))) > 1):
+            return key
+    return None

@@ -1,6 +1,7 @@
 """Finds the position of each file of a dataset along `concat_dim`."""
 
 import bisect
+import itertools
 from collections import defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 from typing import NamedTuple
@@ -28,44 +29,32 @@ class File(NamedTuple):
     """The dimensions of which the file may have only a part."""
 
 
-class Concatenation(NamedTuple):
-    """The `extents` of `files` along `dimension`."""
+def place_files(
+    files: list[File], dimension: str, may_share: bool, stored_format: int | None
+) -> tuple[list[File], int]:
+    """Places `files` along `dimension`, after they have been placed along all others.
 
-    dimension: str
-    length: int
-    files: list[File]
-    extents: list[range]
-    ambiguities: dict[int, str]
-    """Why a file supplies no values, by its index."""
-    is_labeled: bool
-    """Whether the coordinate, which is compared between all files, confirms each position."""
-
-    def place_files(self) -> None:
-        for index, (file, extent) in enumerate(zip(self.files, self.extents, strict=True)):
-            supplied = extent[:0] if index in self.ambiguities else extent
-            file.placements[self.dimension] = Placement(extent.start, supplied)
-
-
-def plan_concatenation(files: list[File], dimension: str, compares_copies: bool) -> Concatenation:
-    """Orders `files` along `dimension`, after they have been placed along all others.
-
-    Each file takes the lowest position that follows the earlier files with other values for its
-    elements. If it would fit a higher position too, it supplies no index.
+    Returns the files that have or get `dimension`, and its length. If files `may_share` an index,
+    each takes the lowest position that follows the earlier files with other values for its
+    elements. That is only a proposal, which `_shared_indexes` has to confirm.
     """
     files = [file for file in files if dimension in file.dataset.sizes] or files
-    order = _Order(files, dimension, compares_copies)
-    length = max(extent.stop for extent in order.extents)
-    is_labeled = _count_labels(files, dimension) == length
-    ambiguities = {}
-    for index, highest in enumerate(order.find_highest_starts(length)):
-        file, extent = files[index], order.extents[index]
-        if compares_copies and not is_labeled and extent.start != highest:
-            ambiguities[index] = (
-                f"{file.url} may start at any index from {extent.start} to {highest} of "
-                f"{dimension!r}, because other variables or subdomains have more files; "
-                "read it separately, or add the missing files"
-            )
-    return Concatenation(dimension, length, files, order.extents, ambiguities, is_labeled)
+    lengths = [file.dataset.sizes.get(dimension, 1) for file in files]
+    label_count, excluded = _count_labels(files, dimension), []
+    if not may_share or label_count == sum(lengths):
+        stops = itertools.accumulate(lengths)
+        extents = [range(stop - length, stop) for stop, length in zip(stops, lengths, strict=True)]
+    else:
+        order = _Order(files, dimension, compares_copies=stored_format != 1)
+        extents = order.extents
+        if stored_format == 2 and label_count != max(extent.stop for extent in extents):
+            excluded = order.list_movable_files()
+    for file, extent in zip(files, extents, strict=True):
+        file.placements[dimension] = Placement(extent.start, extent)
+    # A download of format 2 has no bytes of these files.
+    for index in excluded:
+        files[index].placements[dimension] = Placement(0, range(0))
+    return files, max(extent.stop for extent in extents)
 
 
 class _Order:
@@ -126,12 +115,13 @@ class _Order:
                 pair = self._move_file(index, extent), self._move_file(member, occupied)
                 if occupied.start >= extent.stop:
                     later_starts.append(occupied.start)
-                elif are_copies_equal(*pair, self._dimension):
+                elif _are_copies_equal(*pair, self._dimension):
                     agreeing.append(other)
                 elif member < max(self._members[series][-1:], default=0):
                     raise InvalidRequestError(
                         f"the order of {pair[0].url} and {pair[1].url} along {self._dimension!r} "
-                        "is ambiguous; name the variables that are constant in drop_variables"
+                        "is ambiguous; name the variables that are constant in drop_variables, or "
+                        "pass share_index=False"
                     )
                 else:
                     return occupied.stop
@@ -148,15 +138,15 @@ class _Order:
         placement = Placement(extent.start, extent)
         return file._replace(placements=file.placements | {self._dimension: placement})
 
-    def find_highest_starts(self, length: int) -> list[int]:
-        """Returns the highest start of each file that keeps their order within `length`."""
-        starts = [0] * len(self._files)
+    def list_movable_files(self) -> list[int]:
+        """Returns the indexes of the files that would also fit a higher position."""
+        starts, length = [0] * len(self._files), max(extent.stop for extent in self.extents)
         series_starts: dict[int, int] = defaultdict(lambda: length)
         for index, series in reversed(list(enumerate(self._series))):
             limits = [series_starts[other] for other in self._nested[series]]
             limits += [starts[other] for other in self._successors[index]]
             starts[index] = series_starts[series] = min(limits) - len(self.extents[index])
-        return starts
+        return [index for index, start in enumerate(starts) if start != self.extents[index].start]
 
 
 def _count_labels(files: list[File], dimension: str) -> int | None:
@@ -177,16 +167,16 @@ def list_stacked_names(file: File, dimension: str) -> frozenset[Hashable]:
     )
 
 
-def build_extent_bounds(
+def _build_extent_bounds(
     files: Sequence[File],
-) -> tuple[list[Hashable], NDArray[np.int64], NDArray[np.int64]]:
-    """Returns the placed dimensions, and the starts and the stops of each file along them."""
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Returns the starts and the stops of each file along the placed dimensions."""
     names = list({name for file in files for name in file.placements})
     unplaced = Placement(0, range(np.iinfo(np.int64).max))
     extents = [[file.placements.get(name, unplaced).extent for name in names] for file in files]
     starts = np.array([[extent.start for extent in row] for row in extents], np.int64)
     stops = np.array([[extent.stop for extent in row] for row in extents], np.int64)
-    return names, starts, stops
+    return starts, stops
 
 
 def _relate_series(
@@ -197,7 +187,7 @@ def _relate_series(
     The first has those with the same variables and nested extents, which never share an index of
     `dimension`. The second has the others with a common element, which do if their values agree.
     """
-    _, starts, stops = build_extent_bounds(files)
+    starts, stops = _build_extent_bounds(files)
     names = [list_stacked_names(file, dimension) for file in files]
     nested, overlapping = defaultdict[int, set[int]](set), defaultdict[int, set[int]](set)
     for index in range(len(files)):
@@ -211,7 +201,7 @@ def _relate_series(
     return nested, overlapping
 
 
-def are_copies_equal(left: File, right: File, dimension: str) -> bool:
+def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
     """Returns whether two files agree on their common elements along `dimension`."""
     pair = (left, right)
     keys: list[dict[Hashable, slice]] = [{}, {}]
@@ -250,6 +240,7 @@ def are_copies_equal(left: File, right: File, dimension: str) -> bool:
         ):
             raise InvalidRequestError(
                 f"{left.url} and {right.url} differ only in the scalar {name!r}, so they may share "
-                f"an index of {dimension!r}; pass that scalar as concat_dim or in drop_variables"
+                f"an index of {dimension!r}; pass that scalar as concat_dim or in "
+                "drop_variables, or share_index=False"
             )
     return True

@@ -4,12 +4,12 @@ from collections.abc import Callable, Hashable, Mapping
 from typing import Any, TypeAlias
 
 import numpy as np
-import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
-from cep import _longitudes
+from cep._fill_values import find_valid_values
 from cep._indexes import Indexes, compress_indexes
+from cep._slices import build_locator, search_slice
 from cep.errors import InvalidRequestError
 
 DimensionIndexes: TypeAlias = dict[Hashable, Indexes | int]
@@ -57,13 +57,20 @@ def find_indexes(
                 raise KeyError(f"sel names {name!r}; the coordinates are {list(dataset.coords)}")
             add_indexes(name, _resolve_position(name, label, dataset.sizes[name]))
             continue
-        coordinate = xr.DataArray(load_coordinate(name, indexes), name=name)
-        if not isinstance(label, slice) and coordinate.ndim == 1:
+        variable = load_coordinate(name, indexes)
+        coordinate = xr.DataArray(variable, name=name)
+        coordinate.encoding = variable.encoding
+        _check_label(coordinate, label)
+        if not isinstance(label, slice):
             add_indexes(coordinate.dims[0], _search_labels(coordinate, label, method, tolerance))
-        elif name in dataset.xindexes:
-            add_indexes(coordinate.dims[0], _search_range(coordinate, label))
+            continue
+        selected_positions = search_slice(coordinate, label, name in dataset.xindexes)
+        if name in dataset.xindexes or label.step is not None:
+            add_indexes(coordinate.dims[0], selected_positions)
         else:
-            masks.append(_build_mask(coordinate, label))
+            is_selected = np.zeros(coordinate.shape, bool)
+            is_selected.flat[selected_positions] = True
+            masks.append(xr.Variable(coordinate.dims, is_selected))
     for mask in _intersect_masks(masks):
         selected = {name: indexes[name] for name in mask.dims if name in indexes}
         if len(selected) < mask.ndim:
@@ -99,90 +106,34 @@ def _resolve_position(name: str, position: object, length: int) -> NDArray[np.in
     return np.asarray(values.astype(np.intp) % max(length, 1))
 
 
-def _build_locator(labels: xr.Variable) -> xr.DataArray:
-    """Returns the position of each of the one-dimensional `labels`, indexed by them."""
-    coordinate = xr.Variable("label", labels.data)
-    return xr.DataArray(np.arange(labels.size), {"label": coordinate}, "label")
+def _check_label(coordinate: xr.DataArray, label: object) -> None:
+    if coordinate.ndim == 0:
+        raise InvalidRequestError(
+            f"coordinate {coordinate.name!r} is a scalar, so sel cannot use it"
+        )
+    if coordinate.ndim > 1 and not isinstance(label, slice):
+        raise InvalidRequestError(
+            f"coordinate {coordinate.name!r} has no index, so it needs slice(start, stop), "
+            f"not {label!r}"
+        )
+    if isinstance(label, tuple):
+        raise InvalidRequestError(
+            f"sel has the tuple {label!r} for {coordinate.name!r}; pass a slice or a list"
+        )
 
 
 def _search_labels(
     coordinate: xr.DataArray, label: object, method: str | None, tolerance: object
 ) -> NDArray[np.intp]:
     """Returns the position of a value, or those of a list, in a one-dimensional coordinate."""
-    if isinstance(label, tuple):
-        raise InvalidRequestError(
-            f"sel has the tuple {label!r} for {coordinate.name!r}; pass a slice or a list"
-        )
-    locator = _build_locator(coordinate.variable)
+    locator = build_locator(coordinate.values)
+    if method is not None:
+        locator = locator[find_valid_values(coordinate)]
     try:
         return locator.sel({"label": _strip_dimension(label)}, method, tolerance).values
     except KeyError:
         hint = "; pass method='nearest'" if method is None else f" with method={method!r}"
         raise KeyError(f"coordinate {coordinate.name!r} has no match for {label!r}{hint}") from None
-
-
-def _search_range(coordinate: xr.DataArray, label: slice) -> NDArray[np.intp]:
-    """Applies `label` to a one-dimensional coordinate like xarray, but in either direction."""
-    period = _longitudes.find_period(coordinate)
-    if period and _longitudes.is_bounded(label):
-        return _longitudes.search_longitudes(coordinate, label, period)
-    _longitudes.check_direction(coordinate, label)
-    locator = _build_locator(coordinate.variable)
-    selected = locator.sel(label=label).values
-    if selected.size == 0 and _are_bounds_distinct(locator.get_index("label"), label):
-        return locator.sel(label=slice(label.stop, label.start, label.step)).values
-    return selected
-
-
-def _are_bounds_distinct(index: pd.Index, label: slice) -> bool:
-    """Returns whether `label` has two bounds, and neither is a period that contains the other."""
-    if label.start is None or label.stop is None:
-        return False
-    for period, bound in ((label.start, label.stop), (label.stop, label.start)):
-        if not isinstance(period, str):
-            continue
-        if isinstance(index, xr.CFTimeIndex) and len(index):
-            instants = xr.date_range(bound, periods=1, calendar=index.calendar, use_cftime=True)
-        elif isinstance(index, pd.DatetimeIndex | pd.TimedeltaIndex):
-            instants = type(index)([bound])
-        else:
-            continue
-        if range(1)[instants.slice_indexer(period, period)]:
-            return False
-    return True
-
-
-def _build_mask(coordinate: xr.DataArray, label: object) -> xr.Variable:
-    """Returns where a coordinate without an index, such as a curvilinear one, lies in `label`."""
-    if coordinate.ndim == 0:
-        raise InvalidRequestError(
-            f"coordinate {coordinate.name!r} is a scalar, so sel cannot use it"
-        )
-    if not isinstance(label, slice) or label.step is not None:
-        raise InvalidRequestError(
-            f"coordinate {coordinate.name!r} has no index, so it needs slice(start, stop), "
-            f"not {label!r}"
-        )
-    values, period = coordinate.values, _longitudes.find_period(coordinate)
-    if period and _longitudes.is_bounded(label):
-        return xr.Variable(coordinate.dims, _longitudes.match_longitudes(values, label, period)[0])
-    mask = coordinate.notnull().values
-    if values.dtype.kind in "iuf":
-        _longitudes.check_direction(coordinate, label)
-        start, stop = label.start, label.stop
-        if start is not None and stop is not None and stop < start:
-            start, stop = stop, start
-        # A bound that was rounded to the precision of the values matches the one that it names.
-        convert = values.dtype.type if values.dtype.kind == "f" else np.asarray
-        for bound, compare in ((start, np.greater_equal), (stop, np.less_equal)):
-            if bound is not None:
-                mask &= compare(values, convert(bound))
-    else:
-        # An index of the sorted values interprets a bound such as "2020-02" as a whole period.
-        unique, positions = np.unique(values[mask], return_inverse=True)
-        selected = _search_range(xr.DataArray(unique, name=coordinate.name), label)
-        mask[mask.copy()] = np.isin(positions, selected)
-    return xr.Variable(coordinate.dims, mask)
 
 
 def _intersect_masks(masks: list[xr.Variable]) -> list[xr.Variable]:

@@ -12,23 +12,20 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from cep._combination import DatasetOptions
 from cep._coordinates import DimensionIndexes
 from cep._recording import Listing
 from cep.errors import InvalidRequestError
 
 SUFFIX = ".dataset.json"
-_FORMAT_KEY, FORMAT_VERSION = "cep_dataset", 2
+_FORMAT_KEY, FORMAT_VERSION = "cep_dataset", 3
 _CODER_NAMES = ("CFDatetimeCoder", "CFTimedeltaCoder")
 
 
 @dataclass
-class DatasetSelection:
+class DatasetSelection(DatasetOptions):
     """The arguments of `download_dataset`, with resolved globs and coordinates."""
 
-    urls: list[str]
-    group: str | None
-    concat_dim: str | None
-    decode_options: Mapping[str, Any]
     variables: list[str] | None
     indexes: DimensionIndexes
 
@@ -37,9 +34,14 @@ class DatasetSelection:
         return format_json(vars(self))
 
     def equals(self, other: "DatasetSelection") -> bool:
-        """Unlike `==`, it can compare arrays of indexes, and ignores the order of `variables`."""
+        """Returns whether both have the same result. Unlike `==`, it compares arrays of indexes."""
         left, right = (
-            replace(item, variables=item.variables and sorted(item.variables)).format_json()
+            replace(
+                item,
+                variables=item.variables and sorted(item.variables, key=str),
+                # Its other values only choose how one placement is checked.
+                share_index=False if item.share_index is False else None,
+            ).format_json()
             for item in (self, other)
         )
         return left == right
@@ -72,6 +74,8 @@ class Description:
         """Reverses `get_fields`, after the conversion to JSON and back."""
         if (version := fields[_FORMAT_KEY]) not in range(1, FORMAT_VERSION + 1):
             raise ValueError(f"its format is {version}; expected 1 to {FORMAT_VERSION}")
+        # Formats 1 and 2 lack this field.
+        fields["selection"].setdefault("share_index", None)
         selection = DatasetSelection(**fields["selection"])
         for dimension, indexes in selection.indexes.items():
             if isinstance(indexes, list):
@@ -85,6 +89,19 @@ class Description:
             return cls.from_fields(parse_json(path.read_bytes()))
         except (AttributeError, LookupError, TypeError, ValueError) as error:
             raise InvalidRequestError(f"{path} does not describe a dataset: {error!r}") from None
+
+
+def check_replaceable(path: Path) -> None:
+    """Refuses a file of another program at `path`. A crash may leave a description of zeros."""
+    if os.path.lexists(path):
+        prefix, head = f'{{"{_FORMAT_KEY}":'.encode(), None
+        if path.is_file():
+            with path.open("rb") as file:
+                head = file.read(len(prefix))
+        if head is None or not prefix.startswith(head.rstrip(b"\0")):
+            raise InvalidRequestError(
+                f"{path} was not written by cep; move it away, or choose another output"
+            )
 
 
 def format_json(value: object) -> str:

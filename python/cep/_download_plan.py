@@ -16,7 +16,7 @@ from cep._description import Description, format_json, parse_json, write_json
 # Another release of one of these may need other bytes for the same selection.
 _PACKAGE_NAMES = ("cep", "xarray", "h5netcdf", "h5py", "zarr")
 # It increases when a plan gets a further check, which the stored ones have not passed.
-_PLANNER_VERSION = 3
+_PLANNER_VERSION = 4
 
 
 class DownloadPlan(NamedTuple):
@@ -55,7 +55,7 @@ class PlanFile:
                 self._directory.rmdir()
 
     def _list_other_paths(self) -> list[Path]:
-        return sorted(set(self._directory.glob("dataset-*.json")) - {self._path})
+        return sorted(set(self._directory.glob(f"dataset-{'[0-9a-f]' * 64}.json")) - {self._path})
 
     def iter_other_plans(self) -> Iterator[DownloadPlan]:
         """Yields the intact plans of other arguments or releases."""

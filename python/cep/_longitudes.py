@@ -1,91 +1,92 @@
-"""Recognizes longitudes, and selects ranges of them modulo a full circle."""
+"""Recognizes longitudes, and selects ranges of them modulo a full circle.
+
+Each `coordinate` here has only its valid values: one-dimensional, and without fill values.
+"""
 
 import math
 import re
 from typing import Any
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
 from cep.errors import InvalidRequestError
 
 # The units of the CF conventions, such as `degrees_east` and `degreeE`.
-_EAST_UNITS = re.compile(r"deg(rees?)?[_ ]?e(ast)?")
-_NORTH_UNITS = re.compile(r"deg(rees?)?[_ ]?n(orth)?")
+EAST_UNITS = re.compile(r"deg(rees?)?[_ ]?e(ast)?", re.IGNORECASE)
+NORTH_UNITS = re.compile(r"deg(rees?)?[_ ]?n(orth)?", re.IGNORECASE)
+_ANGLE_UNITS = re.compile(r"(arc_?|decimal[_ ]?)?deg|rad|°|$")
 _LENGTH_UNITS = re.compile(r"k?m|(kilo)?met(er|re)s?")
 _LONGITUDE_WORDS = {"lon", "lons", "longitude", "longitudes"}
-# A full circle, and the columns that a global grid may repeat.
-_MAX_SPAN_DEGREES = 400
+# A global grid may repeat a few columns as a halo.
+_MAX_HALO_COLUMN_COUNT, _MAX_HALO_DEGREES = 4, 40
 
 
-def find_period(coordinate: xr.DataArray) -> float | None:
-    """Returns a full circle in the units of `coordinate`, or None unless it is a longitude."""
-    is_longitude = _is_named_longitude(coordinate) and _may_be_angle(coordinate)
-    return _get_full_circle(coordinate) if is_longitude else None
+def find_period(coordinate: xr.DataArray, label: slice) -> float | None:
+    """Returns a full circle in the units of `coordinate`, if `label` wraps around it.
 
-
-def check_direction(coordinate: xr.DataArray, label: slice) -> None:
-    """Refuses an ambiguous slice of a coordinate that may be a longitude, but has no period."""
-    if coordinate.dtype.kind not in "iuf":
-        return
-    _check_units(coordinate, label)
-    if not (_may_be_longitude(coordinate) and is_bounded(label)):
-        return
-    west, east = _get_bounds(label)
-    # Without units, the slice of a descending coordinate has its meaning in xarray.
-    if west > east and (_get_attribute(coordinate, "units") or not _is_descending(coordinate)):
-        raise InvalidRequestError(
-            f"{label} of coordinate {coordinate.name!r} could mean the values from {east} to "
-            f"{west} or, if it is a longitude, all others; pass the lower bound first, or the "
-            "indexes across the boundary in isel"
-        )
-
-
-def _check_units(coordinate: xr.DataArray, label: slice) -> None:
-    """Refuses a slice of a longitude in unknown units, if it would wrap as an angle."""
+    Raises `InvalidRequestError` if the result depends on whether `coordinate` is a longitude, and
+    its metadata and values leave that open.
+    """
     units = _get_attribute(coordinate, "units")
-    has_unknown_units = units and not _LENGTH_UNITS.fullmatch(units)
-    if not (has_unknown_units and _is_named_longitude(coordinate) and is_bounded(label)):
-        return
-    west, east = _get_bounds(label)
-    mask, shifts = match_longitudes(coordinate.values, label, _get_full_circle(coordinate))
-    if west > east or shifts[mask].any():
-        raise InvalidRequestError(
-            f"{label} of longitude {coordinate.name!r} would wrap if its units {units!r} were an "
-            "angle; pass ascending bounds within its stored values, or the indexes in isel"
-        )
-
-
-def is_bounded(label: slice) -> bool:
-    """Returns whether both bounds of a numeric slice are finite."""
-    return all(bound is not None and math.isfinite(bound) for bound in (label.start, label.stop))
+    if not (
+        coordinate.dtype.kind in "iuf"
+        and coordinate.size
+        and _is_named_longitude(coordinate)
+        and not _LENGTH_UNITS.fullmatch(units)
+        and not _is_packed(coordinate)
+        and all(bound is not None and math.isfinite(bound) for bound in (label.start, label.stop))
+    ):
+        return None
+    period = 2 * math.pi if re.match(r"\W*rad", units) else 360
+    degrees = coordinate.values * np.float64(360 / period)
+    if _ANGLE_UNITS.match(units) and _fit_one_circle(degrees) and _repeat_few_columns(degrees):
+        return period
+    # A single value far from all longitudes may be an undeclared fill value, such as -999, and
+    # values from -180 to 360 may mix two conventions.
+    is_near = abs(degrees) <= 720
+    if is_near.any() and np.unique(degrees[~is_near]).size <= 1:
+        near = degrees[is_near]
+        if _fit_one_circle(near) or near.min() >= -180 and near.max() <= 360:
+            mask, shifts = match_longitudes(coordinate.values[is_near], label, period)
+            if shifts[mask].any():
+                raise InvalidRequestError(
+                    f"{label} of {coordinate.name!r} would wrap if its units {units!r} were an "
+                    f"angle and its values, {coordinate.values.min()} to "
+                    f"{coordinate.values.max()}, were longitudes; pass ascending bounds within "
+                    "those values, or the indexes in isel"
+                )
+    return None
 
 
 def search_longitudes(coordinate: xr.DataArray, label: slice, period: float) -> NDArray[np.intp]:
-    """Returns the indexes of the one-dimensional `coordinate` that lie eastward within `label`."""
-    west, east = _get_bounds(label)
-    is_descending = _is_descending(coordinate)
-    if is_descending and west > east:
-        raise InvalidRequestError(
-            f"{label} of the descending longitude {coordinate.name!r} could mean the values from "
-            f"{east} to {west} or all others; pass the lower bound first, as in "
-            f"slice({east}, {west}) or slice({west - period}, {east})"
-        )
+    """Returns the indexes of `coordinate` that lie eastward within `label`."""
     values = coordinate.values.astype(float)
-    tolerance = _find_tolerance(values, period)
     mask, shifts = match_longitudes(values, label, period)
     selected = np.flatnonzero(mask)
-    if shifts[selected].any() or not is_descending:
+    if shifts[selected].any() or not np.all(np.diff(values) < 0):
         eastings, distances = (values - shifts)[selected], abs(shifts[selected])
         order = np.argsort(eastings, kind="stable")
         selected, eastings, distances = selected[order], eastings[order], distances[order]
         # Of columns that repeat each other, as 0 and 360 do, the one nearest to the bounds remains.
-        is_first = np.diff(eastings, prepend=-np.inf) > tolerance
+        is_first = np.diff(eastings, prepend=-np.inf) > _find_tolerance(values, period)
         if selected.size:
             nearest = np.minimum.reduceat(distances, np.flatnonzero(is_first))
             selected = selected[distances == nearest[np.cumsum(is_first) - 1]]
     return selected[:: label.step]
+
+
+def check_direction(name: object, label: slice, period: float, is_descending: bool) -> None:
+    """Refuses descending bounds of a longitude that have a second meaning besides eastward."""
+    west, east = _get_bounds(label)
+    if west > east and (is_descending or (west - east) % period == 0):
+        raise InvalidRequestError(
+            f"{label} of the {'descending ' * is_descending}longitude {name!r} could mean the "
+            f"values from {east} to {west} or all others; pass the lower bound first, as in "
+            f"slice({east}, {west}) or slice({west - period}, {east})"
+        )
 
 
 def match_longitudes(
@@ -96,13 +97,13 @@ def match_longitudes(
     if east < west:
         east += period * math.ceil((west - east) / period)
     values = values.astype(float)
-    tolerance = _find_tolerance(values, period)
+    lowest, highest, tolerance = values.min(), values.max(), _find_tolerance(values, period)
+    is_within_axis = _is_sorted(values) and lowest <= west and east <= highest
     west, east = west - tolerance, east + tolerance
-    # A range that contains the whole grid keeps it as it is, also with a column at each bound.
-    contains_grid = np.all((west <= values) & (values <= east))
-    shifts = (
-        np.zeros(values.shape) if contains_grid else np.floor((values - west) / period) * period
-    )
+    # Neither case needs another convention, so repeated columns are selected as in xarray.
+    if is_within_axis or west <= lowest and highest <= east:
+        return (west <= values) & (values <= east), np.zeros(values.shape)
+    shifts = np.floor((values - west) / period) * period
     return values - shifts <= east, shifts
 
 
@@ -116,25 +117,26 @@ def _find_tolerance(values: NDArray[np.float64], period: float) -> float:
     """Returns the distance up to which a value equals a bound.
 
     Grids are often computed in single precision or by repeated addition, and a change of convention
-    rounds once more.
+    rounds once more. The columns of a finer axis stay distinct.
     """
     tolerance = 2 * float(np.spacing(np.float32(period)))
-    steps = np.abs(np.diff(values)) if values.ndim == 1 else np.empty(0)
+    steps = np.abs(np.diff(values)) if _is_sorted(values) else np.empty(0)
     return float(np.min(steps[steps > 0] / 4, initial=tolerance))
+
+
+def _is_sorted(values: NDArray[np.float64]) -> bool:
+    index = pd.Index(values, copy=False)
+    return bool(index.is_monotonic_increasing or index.is_monotonic_decreasing)
 
 
 def _get_attribute(coordinate: xr.DataArray, name: str) -> str:
     return str(coordinate.attrs.get(name, "")).strip().lower()
 
 
-def _get_full_circle(coordinate: xr.DataArray) -> float:
-    return 2 * math.pi if re.match(r"\W*rad", _get_attribute(coordinate, "units")) else 360
-
-
 def _is_named_longitude(coordinate: xr.DataArray) -> bool:
     units, name = _get_attribute(coordinate, "units"), str(coordinate.name).lower()
-    return not _NORTH_UNITS.fullmatch(units) and bool(
-        _EAST_UNITS.fullmatch(units)
+    return not NORTH_UNITS.fullmatch(units) and bool(
+        EAST_UNITS.fullmatch(units)
         or _get_attribute(coordinate, "standard_name") in ("longitude", "grid_longitude")
         or _get_attribute(coordinate, "long_name") == "longitude"
         or _LONGITUDE_WORDS.intersection(re.split(r"[^a-z]", name))
@@ -142,35 +144,20 @@ def _is_named_longitude(coordinate: xr.DataArray) -> bool:
     )
 
 
-def _may_be_angle(coordinate: xr.DataArray) -> bool:
-    units = _get_attribute(coordinate, "units")
-    if coordinate.dtype.kind not in "iuf":
-        return False
-    if units:
-        return bool(re.match(r"(arc_?|decimal[_ ]?)?deg|rad|°", units))
-    # An axis with a wider span holds something else, such as the numbers of its columns.
-    is_axis = coordinate.ndim == 1 and coordinate.size > 0
-    return not (is_axis and float(coordinate.max()) - float(coordinate.min()) > _MAX_SPAN_DEGREES)
+def _is_packed(coordinate: xr.DataArray) -> bool:
+    """Returns whether the values are still encoded, as with `mask_and_scale=False`."""
+    attributes = coordinate.attrs
+    return bool(attributes.get("scale_factor", 1) != 1 or attributes.get("add_offset", 0) != 0)
 
 
-def _may_be_longitude(coordinate: xr.DataArray) -> bool:
-    units, axis = _get_attribute(coordinate, "units"), _get_attribute(coordinate, "axis")
-    name = str(coordinate.name).lower()
-    if not _may_be_angle(coordinate) or _NORTH_UNITS.fullmatch(units):
-        return False
-    if axis == "x" or name.startswith("x") and "lat" not in name or "lon" in name or "lam" in name:
-        return True
-    names = f"{name} {_get_attribute(coordinate, 'standard_name')}"
-    if axis or name.startswith("y") or "lat" in names:
-        return False
-    if units:
-        return True
-    # The only remaining evidence is a regular grid around a full circle.
-    steps = np.diff(coordinate.values.astype(float)) if coordinate.ndim == 1 else np.empty(0)
-    return bool(steps.size and np.allclose(abs(steps) * coordinate.size, 360, rtol=1e-3))
+def _fit_one_circle(degrees: NDArray[np.float64]) -> bool:
+    """Returns whether `degrees` start within one circle of 0, and span at most one and a halo."""
+    lowest, limit = degrees.min(), 360 + _MAX_HALO_DEGREES
+    return bool(-limit <= lowest <= 360 and degrees.max() - lowest <= limit)
 
 
-def _is_descending(coordinate: xr.DataArray) -> bool:
-    if coordinate.ndim != 1 or coordinate.size < 2:
-        return False
-    return bool(np.all(coordinate.values[1:] < coordinate.values[:-1]))
+def _repeat_few_columns(degrees: NDArray[np.float64]) -> bool:
+    """Distinguishes a halo from column numbers such as 1 to 384."""
+    count = np.unique(degrees[degrees > degrees.min() + 360.001]).size
+    # The halo of a curvilinear grid has other values in each row.
+    return bool(count <= max(_MAX_HALO_COLUMN_COUNT, degrees.size / 100))

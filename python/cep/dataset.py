@@ -6,7 +6,6 @@
 import glob
 import operator
 import os
-import re
 from collections.abc import Generator, Iterable, Mapping
 from contextlib import ExitStack
 from typing import Any
@@ -15,7 +14,8 @@ import xarray as xr
 
 from cep._arguments import PathArgument, join_url, split_url
 from cep._blocks import load_blocks, split_indexes
-from cep._combination import open_combined_dataset
+from cep._combination import DatasetOptions, open_combined_dataset
+from cep._globs import check_order, sort_paths
 from cep._iterator import BlockIterator
 from cep._monitor import monitor_availability
 from cep._storage import ClusterStorage
@@ -34,6 +34,7 @@ def read_dataset(
     tolerance: object = None,
     group: str | None = None,
     concat_dim: str | None = None,
+    share_index: bool | str | None = None,
     config: PathArgument | None = None,
     storage_options: Mapping[str, Any] | None = None,
     **decode_options: Any,
@@ -55,6 +56,10 @@ def read_dataset(
         tolerance: The largest distance that `method` accepts.
         group: The path of a group within each file. The default is the root group.
         concat_dim: An existing or new dimension along which the files follow in their order.
+        share_index: Whether files for different variables or subdomains share indexes of
+            `concat_dim`. By default, a coordinate or a time must confirm that. Pass the name of a
+            variable or global attribute that identifies each index, True if no file is missing,
+            or False to give each file indexes of its own.
         config: The cluster's configuration file. The default is `$CEP_CONFIG`.
         storage_options: The keyword arguments of `cep.Client`, such as `wait_for_holders`.
         decode_options: The options of `xarray.decode_cf`, such as `decode_times=False`.
@@ -63,6 +68,7 @@ def read_dataset(
         url,
         group=group,
         concat_dim=concat_dim,
+        share_index=share_index,
         config=config,
         storage_options=storage_options,
         **decode_options,
@@ -83,6 +89,7 @@ class DatasetReader(ExitStack):
         *,
         group: str | None = None,
         concat_dim: str | None = None,
+        share_index: bool | str | None = None,
         config: PathArgument | None = None,
         storage_options: Mapping[str, Any] | None = None,
         **decode_options: Any,
@@ -90,10 +97,10 @@ class DatasetReader(ExitStack):
         super().__init__()
         filesystem = CepFileSystem(**{"config": config, **(storage_options or {})})
         self._storage = ClusterStorage(filesystem.client)
-        urls = expand_urls(filesystem, url)
-        self._combined = self.enter_context(
-            open_combined_dataset(self._storage, urls, group, concat_dim, decode_options)
-        )
+        is_ordered = concat_dim is not None
+        urls = expand_urls(filesystem, list_urls(url, is_ordered), is_ordered)
+        options = DatasetOptions(urls, group, concat_dim, share_index, decode_options)
+        self._combined = self.enter_context(open_combined_dataset(self._storage, options))
 
     def read(
         self,
@@ -108,10 +115,8 @@ class DatasetReader(ExitStack):
         names = list_names(variables)
         indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
         subset, requests = self._combined.select_subset(names, indexes)
-        check = self._combined.plan_label_check(requests)
-        arrays = load_arrays(self._storage, [*requests.values(), *check.requests])
-        check.check_values(arrays[len(requests) :])
-        for name, values in zip(requests, arrays, strict=False):
+        arrays = load_arrays(self._storage, list(requests.values()))
+        for name, values in zip(requests, arrays, strict=True):
             subset.variables[name].data = values
         return subset
 
@@ -137,8 +142,7 @@ class DatasetReader(ExitStack):
         dataset = self._combined.select_variables(names)
         blocks = split_indexes(dataset, indexes, dimension, operator.index(size))
         _, requests = self._combined.select_subset(names, indexes)
-        label_requests = self._combined.plan_label_check(requests).requests
-        selections = list_tile_selections([*requests.values(), *label_requests])
+        selections = list_tile_selections(requests.values())
 
         def generate_blocks() -> Generator[xr.Dataset, None, None]:
             with monitor_availability(self._storage.client, selections):
@@ -152,35 +156,45 @@ def list_names(variables: str | Iterable[str] | None) -> list[str] | None:
     if variables is None:
         return None
     if isinstance(variables, set | frozenset):
-        return sorted(variables)
+        return sorted(variables, key=str)
     return [variables] if isinstance(variables, str) else list(variables)
 
 
-def list_urls(url: str | Iterable[str]) -> list[str]:
+def list_urls(url: str | Iterable[str], is_ordered: bool) -> list[str]:
     """Returns the argument `url` as a list. A set has no order, so it is sorted like a glob."""
     if isinstance(url, set | frozenset):
-        return sorted(map(os.fspath, url), key=lambda item: (_build_natural_key(item), item))
+        return _sort_urls(map(os.fspath, url), is_ordered)
     return [url] if isinstance(url, str | os.PathLike) else list(url)
 
 
-def expand_urls(filesystem: CepFileSystem, url: str | Iterable[str]) -> list[str]:
-    """Returns the paths that `url` names. The matches of a glob are sorted with 2 before 10."""
-    urls = []
-    for item in list_urls(url):
-        path = join_url(*split_url(item))
-        if not glob.has_magic(path) or filesystem.exists(path):
-            urls.append(path)
-        elif matches := filesystem.glob(path):
-            urls += sorted(matches, key=_build_natural_key)
-        else:
-            # This names the cause if the version does not exist or is not sealed.
-            filesystem.client.stat(split_url(item)[0])
-            raise PathNotFoundError(f"no file matches {path}")
+def expand_urls(filesystem: CepFileSystem, urls: list[str], is_ordered: bool) -> list[str]:
+    """Replaces each glob in `urls` by its matches, whose order must be clear if `is_ordered`."""
     if not urls:
         raise InvalidRequestError("url is an empty list")
-    return urls
+    paths = []
+    for url in urls:
+        path = join_url(*split_url(url))
+        if not glob.has_magic(path):
+            paths.append(path)
+        elif filesystem.exists(path):
+            # As in `xarray.open_mfdataset`, an item of a longer list is a name rather than a glob.
+            if len(urls) == 1 and (others := set(filesystem.glob(path)) - {path}):
+                raise InvalidRequestError(
+                    f"{path} is both a file and a glob that matches {min(others)}; pass "
+                    f"{glob.escape(path)} for the file, or a list of the matches"
+                )
+            paths.append(path)
+        elif matches := filesystem.glob(os.fspath(url)):
+            paths += _sort_urls(matches, is_ordered)
+        else:
+            # This names the cause if the version does not exist or is not sealed.
+            filesystem.client.stat(split_url(url)[0])
+            raise PathNotFoundError(f"no file matches {path}")
+    return paths
 
 
-def _build_natural_key(path: str) -> list[str | int]:
-    parts = re.split(r"([0-9]+)", path)
-    return [int(part) if index % 2 else part for index, part in enumerate(parts)]
+def _sort_urls(urls: Iterable[str], is_ordered: bool) -> list[str]:
+    paths = sort_paths(urls)
+    if is_ordered:
+        check_order(paths)
+    return paths

@@ -16,7 +16,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
-from fsspec.asyn import AsyncFileSystem
+from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.config import conf as fsspec_settings
 from fsspec.spec import AbstractFileSystem, make_instance
@@ -32,6 +32,7 @@ from cep._arguments import (
 from cep._asyncio import get_loop, run_operation
 from cep._caching import delegate_existence_checks
 from cep._file import CepFile, SmallReadCache, filter_cat_results, prevent_zarr_2_fill_values
+from cep._globs import match_path, normalize_pattern
 from cep._references import propagate_reference_errors
 from cep.client import Client
 from cep.errors import (
@@ -102,6 +103,17 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         options = {**self.storage_options, "_client_state": self.client.__getstate__()}
         return make_instance, (type(self), (), options)
 
+    def __eq__(self, other: object) -> bool:
+        """Ignores the key of the instance cache, in which an unpickled copy differs."""
+        return (
+            isinstance(other, type(self))
+            and self.asynchronous == other.asynchronous
+            and self.client.__getstate__() == other.client.__getstate__()
+        )
+
+    def __hash__(self) -> int:
+        return hash(self.client.config)
+
     @property
     def loop(self) -> asyncio.AbstractEventLoop | None:
         """The event loop of the blocking methods. A forked process gets its own."""
@@ -156,6 +168,20 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             versions = await run_operation(self.client.binding.list_versions())
             entries = [_describe_entry(version, "", None) for version, seal in versions if seal]
         return entries if detail else [entry["name"] for entry in entries]
+
+    def glob(
+        self, path: str, maxdepth: int | None = None, include_hidden: bool = False, **options: Any
+    ) -> Any:
+        """Matches what Python's `glob.glob(path, recursive=True)` matches in a local directory.
+
+        The patterns of `get` and `cat` do match hidden files, as in every filesystem of fsspec, so
+        that a copy of a Zarr store has its metadata.
+        """
+        pattern = normalize_pattern(self._strip_protocol(path))
+        suffix = "/" if os.fspath(path).endswith("/") else ""
+        matches = sync(self.loop, self._glob, pattern + suffix, maxdepth, **options)
+        paths = [item for item in matches if include_hidden or match_path(pattern, item)]
+        return {item: matches[item] for item in paths} if isinstance(matches, dict) else paths
 
     async def _find_type(self, path: str) -> str | None:
         return (await self._info(path))["type"] if await self._exists(path) else None

@@ -3,7 +3,6 @@
 # The options of `xarray.decode_cf` are passed through.
 # ruff: noqa: ANN401
 
-import copy
 import hashlib
 import os
 from collections.abc import Hashable, Iterable, Mapping
@@ -20,7 +19,13 @@ from xarray.core import indexing
 
 from cep._arguments import PathArgument, convert_patterns, expand_path, split_url
 from cep._combination import expand_iterators, open_combined_dataset
-from cep._description import FORMAT_VERSION, SUFFIX, DatasetSelection, Description
+from cep._description import (
+    FORMAT_VERSION,
+    SUFFIX,
+    DatasetSelection,
+    Description,
+    check_replaceable,
+)
 from cep._download_plan import DownloadPlan, PlanFile
 from cep._fork import ProcessLock
 from cep._indexes import Indexes, convert_to_array, convert_to_indexer
@@ -44,6 +49,7 @@ def download_dataset(
     tolerance: object = None,
     group: str | None = None,
     concat_dim: str | None = None,
+    share_index: bool | str | None = None,
     overwrite: bool = False,
     config: PathArgument | None = None,
     storage_options: Mapping[str, Any] | None = None,
@@ -63,10 +69,11 @@ def download_dataset(
         CepFileSystem(**{"config": config, **(storage_options or {})}),
         expand_path(output),
     )
-    items = list_urls(url)
+    check_replaceable(Path(path + SUFFIX))
+    items = list_urls(url, concat_dim is not None)
     names, indexers = list_names(variables), (sel, isel, method, tolerance)
     selection = DatasetSelection(
-        items, group, concat_dim, expand_iterators(decode_options), names, {}
+        items, group, concat_dim, share_index, expand_iterators(decode_options), names, {}
     )
     binding = filesystem.client.binding
     plan_file = PlanFile(path, [binding.get_authority(), selection, indexers])
@@ -128,21 +135,14 @@ def _plan_download(
     stored_format: int | None = None,
 ) -> DownloadPlan:
     """Resolves the globs of `selection`, and `indexers`: `sel`, `isel`, `method`, `tolerance`."""
-    urls = expand_urls(filesystem, selection.urls)
+    urls = expand_urls(filesystem, selection.urls, selection.concat_dim is not None)
     version, *other_versions = sorted({split_url(item)[0] for item in urls})
     if other_versions:
         raise InvalidRequestError(
             f"a download reads one version, but url names {version} and {other_versions[0]}"
         )
     storage = RecordingStorage(filesystem.client)
-    with open_combined_dataset(
-        storage,
-        urls,
-        selection.group,
-        selection.concat_dim,
-        selection.decode_options,
-        stored_format,
-    ) as combined:
+    with open_combined_dataset(storage, replace(selection, urls=urls), stored_format) as combined:
         indexes = combined.find_indexes(selection.variables, *indexers)
         _, requests = combined.select_subset(selection.variables, indexes)
         for block in plan_blocks(list(requests.values())):
@@ -151,15 +151,12 @@ def _plan_download(
                 if not block.plan.reads:
                     # Only reading such values shows where they lie.
                     block.plan.extract_values([])
-        patterns, listing = storage.build_selection(), copy.deepcopy(storage.listing)
-        # The output does not need these bytes.
-        check = combined.plan_label_check(requests)
-        check.check_values(load_arrays(storage, check.requests))
+        patterns = storage.build_selection()
     digests = {entry.name: entry.digest for entry in filesystem.client.list_versions()}
     if (digest := digests.get(version)) is None:
         raise VersionRemovedError(f"version {version} was removed")
     resolved = replace(selection, urls=urls, indexes=indexes)
-    description = Description(digest, resolved, listing, stored_format or FORMAT_VERSION)
+    description = Description(digest, resolved, storage.listing, stored_format or FORMAT_VERSION)
     arrays = (combined.arrays[name] for name in requests.keys() & combined.dataset.data_vars)
     placements = frozenset((a.shape, tile.url, tile.origin) for a in arrays for tile in a.tiles)
     return DownloadPlan(patterns, description, placements)
@@ -218,14 +215,7 @@ class _Output(ExitStack):
             )
         self._storage, selection = OutputStorage(packed, description.listing), description.selection
         combined = self.enter_context(
-            open_combined_dataset(
-                self._storage,
-                selection.urls,
-                selection.group,
-                selection.concat_dim,
-                selection.decode_options,
-                description.format_version,
-            )
+            open_combined_dataset(self._storage, selection, description.format_version)
         )
         self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)
         self._lock = ProcessLock()

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from local_cluster import LocalCluster
-from sample_data import WRITERS, build_snapshot
+from sample_data import WRITERS, build_snapshot, write_zarr
 
 import cep
 from cep import output
@@ -176,7 +176,7 @@ def test_variable_with_fewer_files_has_no_position(cluster: LocalCluster, tmp_pa
     url = publish_datasets(cluster, tmp_path, months)
     with cep.DatasetReader(f"{url}/*", concat_dim="time") as reader:
         assert reader.read("v").v[:, 0].values.tolist() == [0, 1]
-        with pytest.raises(cep.InvalidRequestError, match="w1 may start at any index from 0 to 1"):
+        with pytest.raises(cep.InvalidRequestError, match="w1 is ambiguous"):
             reader.read("w", isel={"time": 0})
 
 
@@ -330,3 +330,58 @@ def test_download_of_format_1_is_accepted_by_its_call(
     assert download() == (earlier.requested_bytes, 0, earlier.requested_bytes)
     assert cep.open_output(tmp_path / "output").nav_lat.values[-1] == 19_999
     assert download(overwrite=True).requested_bytes > earlier.requested_bytes
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "are_equal"),
+    [
+        ("m/s", "m s-1", True),
+        ("kg m**-2 s**-1", "kg/m^2/s", True),
+        ("degree_east", "degrees_E", True),
+        ("m/s", "km/h", False),
+        ("ms-1", "m s-1", False),
+        ("kg/m s", "kg m-1 s", False),
+        ("1e-3", "1e3", False),
+    ],
+)
+def test_different_units_refuse_only_their_variable(
+    cluster: LocalCluster, tmp_path: Path, first: str, second: str, are_equal: bool
+) -> None:
+    steps = {
+        str(day): build_step(day, time=[day], z=("z", [5], {"units": units})).assign(
+            wind=("time", [day], {"units": units}), profile=("z", [1])
+        )
+        for day, units in enumerate([first, second])
+    }
+    with cep.DatasetReader(f"{publish_datasets(cluster, tmp_path, steps)}/*") as reader:
+        assert reader.read("v").v[:, 0].values.tolist() == [0, 1]
+        for name in ("wind", "profile"):
+            if are_equal:
+                assert reader.read(name)[name][-1] == 1
+            else:
+                with pytest.raises(cep.InvalidRequestError, match="has units=.* drop_variables"):
+                    reader.read(name)
+
+
+@pytest.mark.parametrize("second", [("time", ["text"]), (("time", "x"), [[1, 2]])])
+def test_incompatible_variable_refuses_no_other(
+    cluster: LocalCluster, tmp_path: Path, second: tuple
+) -> None:
+    steps = {
+        str(day): build_step(day, time=[day]).assign(flag=flag)
+        for day, flag in enumerate([("time", [1]), second])
+    }
+    with cep.DatasetReader(f"{publish_datasets(cluster, tmp_path, steps)}/*") as reader:
+        assert reader.read("v").v[:, 0].values.tolist() == [0, 1]
+        with pytest.raises(cep.InvalidRequestError, match="variable 'flag'"):
+            reader.read()
+
+
+@pytest.mark.parametrize("name", ["classic.nc", "contiguous.nc", "v3.zarr"])
+def test_unnamed_variable(cluster: LocalCluster, tmp_path: Path, name: str) -> None:
+    original = xr.Dataset({"__values__": ("x", [1.0, 2.0]), "v": 3.0})
+    (write_zarr if name.endswith("zarr") else WRITERS[name])(original, tmp_path / name)
+    url, expected = f"{cluster.publish_path(tmp_path)}/{name}", original.rename(__values__=None)
+    xr.testing.assert_identical(cep.read_dataset(url), expected)
+    cep.download_dataset(url, [None, "v"], output=tmp_path / "output")
+    xr.testing.assert_identical(cep.open_output(tmp_path / "output"), expected)

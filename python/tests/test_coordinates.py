@@ -1,6 +1,7 @@
 """The conversion of coordinate ranges to indexes."""
 
 import random
+from collections.abc import Sequence
 
 import numpy as np
 import pytest
@@ -66,10 +67,69 @@ def test_longitudes_in_unknown_units_refuse_slices_that_would_wrap(dimension: st
             find_indexes(dataset, {"lon": label}, {})
 
 
-@pytest.mark.parametrize("label", [slice(-5, 15), slice(15, -5)])
-def test_curvilinear_range_in_either_direction(label: slice) -> None:
-    dataset = xr.Dataset(coords={"nav_lat": (("y", "x"), [[-20, -10], [-10, 0], [10, 20]])})
-    assert list(find_indexes(dataset, {"nav_lat": label}, {})["y"]) == [1, 2]
+@pytest.mark.parametrize(
+    ("sign", "label", "expected"),
+    [
+        (1, slice(-5, 15), [1, 2]),
+        (1, slice(None, -5), [0, 1]),
+        (1, slice(15, -5), "runs against"),
+        (1, slice(-5, 15, 2), "has a step"),
+        (-1, slice(-15, 5), [1, 2]),
+        (-1, slice(5, -15), [1, 2]),
+        (-1, slice(-np.inf, -5), [2]),
+        (-1, slice(None, -5), "pass both bounds"),
+    ],
+)
+def test_curvilinear_ranges(sign: int, label: slice, expected: list[int] | str) -> None:
+    values = sign * np.array([[-20, -10], [-10, 0], [10, 20], [np.nan, np.nan]])
+    values[3, 0] = 9.969209968386869e36
+    dataset = xr.Dataset(coords={"nav_lat": (("y", "x"), values)})
+    if isinstance(expected, str):
+        with pytest.raises(InvalidRequestError, match=expected):
+            find_indexes(dataset, {"nav_lat": label}, {})
+    else:
+        assert list(find_indexes(dataset, {"nav_lat": label}, {})["y"]) == expected
+
+
+@pytest.mark.parametrize(
+    ("longitudes", "label", "expected"),
+    [
+        (range(1, 721), slice(1, 500), range(1, 501)),
+        (range(1, 721), slice(0, 100), range(1, 101)),
+        (range(1, 385), slice(1, 370), range(1, 371)),
+        (range(1, 385), slice(0, 100), None),
+        (range(1, 721), slice(700, 20), None),
+        (range(-2, 363), slice(0, 361), range(362)),
+        (range(-2, 363), slice(358, 1), range(358, 362)),
+        ([10, -999, 85, 350], slice(70, 90), [85]),
+        ([10, -999, 85, 350], slice(-20, 20), None),
+        ([10, -170, 350, 190], slice(180, 200), None),
+        (range(0, 360, 90), slice(360, 0), None),
+    ],
+)
+def test_only_plausible_longitudes_wrap(
+    longitudes: Sequence[int], label: slice, expected: Sequence[int] | None
+) -> None:
+    coordinate = xr.Variable("x", np.array(longitudes), {"units": "degrees_east"})
+    if expected is None:
+        with pytest.raises(InvalidRequestError, match="; pass "):
+            select_values(coordinate, "lon", label)
+    else:
+        assert select_values(coordinate, "lon", label) == list(expected)
+
+
+@pytest.mark.parametrize(("dimension", "expected"), [("channel", [65534, 65535]), ("x", [65534])])
+def test_short_default_fill_value_is_valid_in_an_index(dimension: str, expected: list[int]) -> None:
+    coordinate = xr.Variable(dimension, np.array([1, 65534, 65535], "u2"))
+    assert select_values(coordinate, "channel", slice(2, None)) == expected
+
+
+def test_nearest_value_is_no_fill_value() -> None:
+    dataset = xr.Dataset(coords={"z": ("k", [5, -999, 50], {"_FillValue": -999})})
+    indexes = _coordinates.find_indexes(
+        dataset, lambda name, _: dataset.variables[name], {"z": -900}, {}, "nearest"
+    )
+    assert indexes == {"k": 0}
 
 
 def test_pointwise_indexers_and_scalar_coordinates_are_rejected() -> None:
@@ -114,7 +174,7 @@ def test_reversed_slice_of_a_possible_longitude_is_rejected(
     values = np.arange(0, 360, 10)
     coordinate = xr.Variable(name if dimension == "own" else dimension, values, attributes)
     assert select_values(coordinate, name, slice(20, 40)) == [20, 30, 40]
-    with pytest.raises(ValueError, match="could mean the values from 20.0 to 340.0"):
+    with pytest.raises(ValueError, match="could mean the values between its bounds"):
         select_values(coordinate, name, slice(340, 20))
 
 
@@ -129,9 +189,12 @@ def test_reversed_slice_of_a_descending_longitude_is_rejected() -> None:
 @pytest.mark.parametrize(
     ("name", "units"), [("YC", "degrees"), ("Latitude", "degrees"), ("x", "m"), ("depth", "")]
 )
-def test_other_reversed_slices_select_the_range(name: str, units: str) -> None:
+def test_reversed_slices_need_a_descending_coordinate(name: str, units: str) -> None:
     coordinate = xr.Variable(name, np.arange(0, 90, 10), {"units": units})
-    assert select_values(coordinate, name, slice(40, 20)) == [20, 30, 40]
+    for label in (slice(40, 20), slice(20, 40)):
+        assert select_values(coordinate[::-1], name, label) == [40, 30, 20]
+    with pytest.raises(ValueError, match=r"pass slice\(20, 40, None\)"):
+        select_values(coordinate, name, slice(40, 20))
 
 
 @pytest.mark.parametrize("seed", range(60))
@@ -167,7 +230,7 @@ def test_longitude_ranges_match_integer_arithmetic(seed: int) -> None:
 def test_partial_dates_without_an_index_cover_their_periods(calendar: str) -> None:
     times = xr.date_range("2020-01-01", periods=100, calendar=calendar)
     coordinate, expected_count = xr.Variable("step", times), 60 if calendar == "standard" else 59
-    for label in (slice("2020-01", "2020-02"), slice("2020-02-15", "2020-01")):
+    for label in (slice("2020-01", "2020-02"), slice("2020-01-01", "2020-02-15")):
         count = len(select_values(coordinate, "time", label))
         assert count == (expected_count if label.start == "2020-01" else 46)
     assert select_values(coordinate, "time", slice("2021", "2022")) == []
@@ -181,16 +244,20 @@ def test_partial_dates_without_an_index_cover_their_periods(calendar: str) -> No
         (slice("2020-07", "2020"), []),
         (slice("2020-03-20", "2020-03"), []),
         (slice("2020-05", "2020"), [4, 5]),
-        (slice("2020-03", "2020-02"), [1, 2]),
-        (slice("2021", "2020-05-20"), [5]),
+        (slice("2020-03", "2020-02"), None),
+        (slice("2021", "2020-05-20"), None),
     ],
 )
-def test_bounds_are_exchanged_only_if_their_periods_are_disjoint(
-    calendar: str, name: str, label: slice, expected: list[int]
+def test_bounds_descend_only_if_their_periods_are_disjoint(
+    calendar: str, name: str, label: slice, expected: list[int] | None
 ) -> None:
     times = xr.date_range("2020-01-15", periods=6, freq="30D", calendar=calendar)
     dataset = xr.Dataset(coords={name: ("time", times.values)})
-    assert list(find_indexes(dataset, {name: label}, {})["time"]) == expected
+    if expected is None:
+        with pytest.raises(InvalidRequestError, match="runs against"):
+            find_indexes(dataset, {name: label}, {})
+    else:
+        assert list(find_indexes(dataset, {name: label}, {})["time"]) == expected
 
 
 @pytest.mark.parametrize(("time", "expected_rows"), [(1, [1]), ([1, 0], [1, 2]), ([], [])])

@@ -14,6 +14,13 @@ import numpy as np
 import pytest
 import xarray as xr
 from local_cluster import LocalCluster
+from random_coordinates import (
+    LENGTH,
+    build_coordinate,
+    choose_slice,
+    convert_slice,
+    find_expected_positions,
+)
 from random_datasets import (
     DIMENSIONS,
     WRITERS,
@@ -120,6 +127,39 @@ def test_one_file(cluster: LocalCluster, tmp_path: Path, seed: int) -> None:
     check_selections(generator, url, original, tmp_path / "output", group=group, **options)
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_slices_of_coordinates(cluster: LocalCluster, tmp_path: Path, seed: int) -> None:
+    """The coordinate may lack an index, have any order and fill values, and span two files."""
+    generator = random.Random(seed)
+    coordinate = build_coordinate(generator)
+    [dimension], options = coordinate.stored.dims, coordinate.decode_options
+    encoded = xr.Dataset({"position": (dimension, np.arange(LENGTH))}, {"c": coordinate.stored})
+    (tmp_path / "source").mkdir()
+    for name, part in {"whole": slice(None), "part-2": slice(5), "part-10": slice(5, None)}.items():
+        WRITERS["scipy"](
+            generator, encoded.isel({dimension: part}), tmp_path / "source" / name, None
+        )
+    local = load_local_file(tmp_path / "source" / "whole", None, options)
+    url = f"{cluster.publish_path(tmp_path / 'source')}/whole"
+    if generator.random() < 0.4:
+        url, options = url.replace("whole", "part-*"), options | {"concat_dim": dimension}
+    print(coordinate, url)
+    with cep.DatasetReader(url, **options) as reader:
+        for index in range(30):
+            label = choose_slice(generator, coordinate)
+            expected = find_expected_positions(local, coordinate, label)
+            sel = {"c": convert_slice(label, coordinate)}
+            print(sel)
+            if expected is None:
+                with pytest.raises(cep.InvalidRequestError, match="; pass "):
+                    reader.read(sel=sel)
+                continue
+            assert_same(reader.read(sel=sel), local.isel({dimension: expected}))
+            if index == 0:
+                cep.download_dataset(url, sel=sel, output=tmp_path / "output", **options)
+                assert cep.open_output(tmp_path / "output").position.values.tolist() == expected
+
+
 @pytest.mark.parametrize("seed", SEEDS[::3])
 def test_tiles_in_several_files(cluster: LocalCluster, tmp_path: Path, seed: int) -> None:
     """Each tile has its own format and epoch of time, and may overlap its neighbors."""
@@ -165,6 +205,7 @@ def test_concatenated_files(cluster: LocalCluster, tmp_path: Path, seed: int) ->
         },
     )
     original = original.drop_vars(generator.choice([[], ["center"]]))
+    share_index = None if "center" in original else "step"
     bounds = sorted({0, 6, *generator.choices(range(6), k=3)})
     columns = generator.choice([[slice(4)], [slice(2), slice(2, 4)], [slice(3), slice(2, 4)]])
     groups = generator.choice([["uvw"], ["uv", "w"], ["u", "v", "w"]])
@@ -181,6 +222,7 @@ def test_concatenated_files(cluster: LocalCluster, tmp_path: Path, seed: int) ->
     url = generator.choice([f"{version}/*", [f"{version}/{i}.nc" for i in range(len(parts))]])
     for index, (names, start) in enumerate([(["v", "w"], 0), (["u", "step"], first_time_of_u)]):
         options = {"isel": {"time": slice(start, None)}, "concat_dim": "time"}
+        options["share_index"] = share_index
         expected = original[names].isel(options["isel"])
         assert_same(cep.read_dataset(url, names, **options), expected)
         cep.download_dataset(url, names, output=tmp_path / str(index), **options)
@@ -188,12 +230,18 @@ def test_concatenated_files(cluster: LocalCluster, tmp_path: Path, seed: int) ->
 
 
 @pytest.mark.parametrize("seed", [*SEEDS[::3], 96, 820, 977, 1234, 1270])
-def test_incomplete_series(cluster: LocalCluster, seed: int) -> None:
-    """Each value has the index of its step, or that of xarray's concatenation of some variable."""
+@pytest.mark.parametrize("share_index", [None, True])
+def test_incomplete_series(cluster: LocalCluster, seed: int, share_index: bool | None) -> None:
+    """Each value has the index of its step, or that of xarray's concatenation of some files.
+
+    Those are all files, unless the caller says that they share indexes.
+    """
     files, original = build_series(random.Random(seed))
     contents = {str(i): bytes(file.to_netcdf(engine="scipy")) for i, file in enumerate(files)}
     try:
-        reader = cep.DatasetReader(f"{cluster.publish_files(contents)}/*", concat_dim="time")
+        reader = cep.DatasetReader(
+            f"{cluster.publish_files(contents)}/*", concat_dim="time", share_index=share_index
+        )
     except cep.InvalidRequestError as error:
         assert "ambiguous" in str(error) or "differ" in str(error)
         return
@@ -215,6 +263,8 @@ def test_incomplete_series(cluster: LocalCluster, seed: int) -> None:
         [file for file in files if name in file and (x is None or x in file.x)]
         for name, x in itertools.product([*original, "step", "mask"], [None, *columns])
     ]
+    if not share_index:
+        sequences = [files]
     for (index, name, x), result in results.items():
         candidates = [sequence[index] for sequence in sequences if len(sequence) == length]
         values = [file[name].sel(x=x).item() for file in candidates if name in file and x in file.x]

@@ -27,22 +27,23 @@ def build_step(values: Mapping[str, int], x: range = range(2)) -> xr.Dataset:
 def test_equal_values_do_not_merge_steps(cluster: LocalCluster) -> None:
     steps = [{"ice": 1}, {"ice": 0}, {"ice": 0, "so": 3}, {"ice": 4, "so": 4}]
     url = publish_datasets(cluster, list(map(build_step, steps)))
-    with pytest.raises(cep.InvalidRequestError, match="or other steps with equal values"):
-        cep.read_dataset(url, "ice", concat_dim="time")
+    for share_index in (None, True):
+        with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
+            cep.read_dataset(url, "ice", concat_dim="time", share_index=share_index)
 
 
 def test_series_may_repeat_a_variable_of_another(cluster: LocalCluster) -> None:
     steps = [{"ps": 1}, {"ps": 2}, {"ps": 1, "ta": 3}, {"ps": 2, "ta": 4}]
     url = publish_datasets(cluster, list(map(build_step, steps)))
     expected = xr.concat(map(build_step, steps[2:]), "time")
-    xr.testing.assert_equal(cep.read_dataset(url, concat_dim="time"), expected)
+    xr.testing.assert_equal(cep.read_dataset(url, concat_dim="time", share_index=True), expected)
 
 
 def test_subdomain_without_its_first_file_shifts_no_other(cluster: LocalCluster) -> None:
     files = [build_step({"v": step}, range(x, x + 3)) for x in (0, 2, 4) for step in range(3)]
     url = publish_datasets(cluster, files[1:])
     with pytest.raises(cep.InvalidRequestError, match="exactly one file for each index"):
-        cep.read_dataset(url, concat_dim="time", isel={"time": 2, "x": 6})
+        cep.read_dataset(url, concat_dim="time", share_index=True, isel={"time": 2, "x": 6})
 
 
 @pytest.mark.parametrize("is_per_subdomain", [False, True])
@@ -60,7 +61,7 @@ def test_unselected_label_separates_steps(
         assert (reader.read(names, isel={"time": 2}).to_dataarray() == 4).all()
         for read in (
             partial(reader.read, names),
-            partial(list, reader.iter_blocks(names, "time", 1)),
+            partial(reader.iter_blocks, names, "time", 1),
             partial(cep.download_dataset, url, names, concat_dim="time", output=tmp_path / "a"),
         ):
             with pytest.raises(cep.InvalidRequestError, match="'Times' of .* differs"):
@@ -116,7 +117,7 @@ def test_rerun_accepts_what_an_earlier_release_has_downloaded(
 
 def test_complete_regions_may_overlap_widely(cluster: LocalCluster) -> None:
     files = [build_step({"v": step}, range(x, x + 6)) for step in range(2) for x in (0, 2)]
-    result = cep.read_dataset(publish_datasets(cluster, files), concat_dim="time")
+    result = cep.read_dataset(publish_datasets(cluster, files), concat_dim="time", share_index=True)
     assert result.v.values.tolist() == [[0] * 8, [1] * 8]
 
 
@@ -156,3 +157,19 @@ def test_files_of_different_signedness_share_no_encoding(cluster: LocalCluster) 
     url = publish_datasets(cluster, [xr.Dataset({"v": variable}) for variable in variables])
     result = cep.read_dataset(url, concat_dim="time").v
     assert (result.values.tolist(), result.encoding) == ([-1, 255], {})
+
+
+def test_download_replaces_no_file_of_the_user(cluster: LocalCluster, tmp_path: Path) -> None:
+    url = publish_datasets(cluster, [build_step({"v": 1})])
+    download = partial(cep.download_dataset, url, output=tmp_path / "output", overwrite=True)
+    description, notes = tmp_path / "output.dataset.json", tmp_path / "output.cep/dataset-a.json"
+    description.write_text('{"title": "notes"}')
+    with pytest.raises(cep.InvalidRequestError, match="was not written by cep"):
+        download()
+    assert description.read_text() == '{"title": "notes"}'
+    for damaged_content in (b"", bytes(100), b'{"cep_dataset": 3, "dig'):
+        description.write_bytes(damaged_content)
+        download()
+        notes.write_text("notes")
+    download()
+    assert notes.exists()

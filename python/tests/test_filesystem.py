@@ -178,6 +178,15 @@ def test_a_missing_configuration_is_not_an_absent_path(
             getattr(filesystem, name)(f"{tree}/a.nc")
 
 
+def test_an_unpickled_filesystem_equals_its_original(
+    filesystem: cep.CepFileSystem, own_cluster: LocalCluster
+) -> None:
+    copy = pickle.loads(pickle.dumps(filesystem))
+    assert {filesystem} == {copy} == {pickle.loads(pickle.dumps(copy))}
+    assert copy != own_cluster.create_filesystem()
+    assert copy != cep.CepFileSystem(filesystem.client.config, stall_timeout=5)
+
+
 def test_an_unpickled_filesystem_has_a_json_form(filesystem: cep.CepFileSystem, tree: str) -> None:
     text = pickle.loads(pickle.dumps(filesystem)).to_json()
     assert fsspec.AbstractFileSystem.from_json(text).cat_file(f"{tree}/a.nc") == b"a.nc"

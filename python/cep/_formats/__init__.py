@@ -19,6 +19,9 @@ from cep.errors import InvalidRequestError
 Selection: TypeAlias = Sequence[Indexes]
 """The outer product of the indexes on each axis of an array. None of them is empty."""
 
+UNNAMED_VARIABLE = "__values__"
+"""The stored name of the variable that xarray names None."""
+
 
 class ReadPlan(NamedTuple):
     """The reads for a selection, and the function that turns their results into its values."""

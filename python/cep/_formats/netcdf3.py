@@ -15,7 +15,7 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray.core import indexing
 
-from cep._formats import EncodedArray, EncodedDataset, ReadPlan, Selection
+from cep._formats import UNNAMED_VARIABLE, EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._storage import Read, Storage, StorageFile
 from cep._strided import StoredArray
 from cep.errors import InvalidRequestError
@@ -156,7 +156,8 @@ def open_netcdf3(storage: Storage, url: str, file: StorageFile) -> Iterator[Enco
     record_bytes = header.count_record_bytes()
     variables: dict[Hashable, xr.Variable] = {}
     arrays: dict[Hashable, EncodedArray] = {}
-    for name, variable in header.variables.items():
+    for stored_name, variable in header.variables.items():
+        name = None if stored_name == UNNAMED_VARIABLE else stored_name
         shape = tuple(length or header.record_count for length in variable.shape)
         array = StoredArray.from_shape(variable.offset, variable.dtype, shape)
         if variable.is_record:

@@ -21,8 +21,9 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from cep._fill_values import DEFAULT_FILL_VALUES
 from cep._fork import CachedProperty
-from cep._formats import EncodedArray, EncodedDataset, ReadPlan, Selection
+from cep._formats import UNNAMED_VARIABLE, EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._indexes import (
     ChunkSelection,
     build_outer_indexer,
@@ -38,19 +39,6 @@ from cep.errors import InvalidRequestError
 
 # NetCDF stores a variable under this prefix if it has the name of another dimension.
 _NON_COORDINATE_PREFIX = "_nc4_non_coord_"
-# The constants `NC_FILL_*` of netcdf.h. Other types default to zero bytes.
-_DEFAULT_FILL_VALUES = {
-    "i1": -127,
-    "u1": 255,
-    "i2": -32767,
-    "u2": 65535,
-    "i4": -2147483647,
-    "u4": 4294967295,
-    "i8": -9223372036854775806,
-    "u8": 18446744073709551614,
-    "f4": 9.9692099683868690e36,
-    "f8": 9.9692099683868690e36,
-}
 _FILTER_ENCODING_KEYS = (
     "compression",
     "compression_opts",
@@ -214,7 +202,7 @@ class _NetCdf4Array(EncodedArray):
             value = self._dataset.fillvalue
             return value.decode() if self._is_text and isinstance(value, bytes) else value
         default = "" if self._is_text else np.zeros((), self.dtype)
-        default_value = _DEFAULT_FILL_VALUES.get(self.dtype.str[1:], default)
+        default_value = DEFAULT_FILL_VALUES.get(self.dtype.str[1:], default)
         return self._variable.attrs.get("_FillValue", default_value)
 
     @CachedProperty
@@ -371,8 +359,9 @@ def _read_group(storage: Storage, url: str, handle: _Handle, group_path: str) ->
         encoding = store.get_encoding()  # type: ignore[no-untyped-call]
     datasets, sizes = {}, defaultdict[Hashable, int](int)
     for name, variable in variables.items():
-        prefixed_name = _NON_COORDINATE_PREFIX + name
-        dataset = datasets[name] = group[prefixed_name if prefixed_name in group else name]
+        stored_name = name or UNNAMED_VARIABLE
+        prefixed_name = _NON_COORDINATE_PREFIX + stored_name
+        dataset = datasets[name] = group[prefixed_name if prefixed_name in group else stored_name]
         # h5netcdf takes the length of an unlimited dimension from a coordinate with several
         # axes, which may lack the last records.
         for dimension, *lengths in zip(variable.dims, variable.shape, dataset.shape, strict=True):

@@ -26,7 +26,7 @@ from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 from zarr.storage import MemoryStore, StorePath
 
 from cep._fork import CachedProperty
-from cep._formats import EncodedArray, EncodedDataset, ReadPlan, Selection
+from cep._formats import UNNAMED_VARIABLE, EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._indexes import compress_indexes, convert_to_indexer, split_by_chunk
 from cep._storage import Read, Storage, execute_reads
 from cep.errors import CepError, InvalidRequestError
@@ -190,7 +190,7 @@ def open_zarr(storage: Storage, url: str, group_path: str) -> Iterator[EncodedDa
     )
     variables, attributes = backend.load()  # type: ignore[no-untyped-call]
     arrays: dict[Hashable, EncodedArray] = {
-        name: _ZarrArray(storage, url, backend.members[name], variable)  # type: ignore[arg-type]
+        name: _ZarrArray(storage, url, backend.members[name or UNNAMED_VARIABLE], variable)  # type: ignore[arg-type]
         for name, variable in variables.items()
     }
     yield EncodedDataset(variables, arrays, attributes)

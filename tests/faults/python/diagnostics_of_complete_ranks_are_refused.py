@@ -1,6 +1,6 @@
 """Complete files per rank are refused because of an unselected diagnostic.
 
-Trigger: plain use. Two ranks have the same 12 steps, and one of the diagnostics below.
+Trigger: `share_index=True`. Two ranks have the same 12 steps, and one of the diagnostics below.
 Expected: the field. Failure: `ValueError` or `TypeError`. CONTROL=1 omits the diagnostic.
 """
 
@@ -37,7 +37,7 @@ def find_violations():
                 for step in range(STEP_COUNT):
                     write_file(directory / f"{step}_{rank}.nc", step, rank, {} if IS_CONTROL else build_diagnostics(step, rank))
             try:
-                result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", "T", concat_dim="time")
+                result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", "T", concat_dim="time", share_index=True)
             except (TypeError, ValueError) as error:
                 yield f"{description}: {error!r}"
             else:

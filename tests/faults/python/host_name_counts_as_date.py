@@ -1,7 +1,7 @@
 """Complete ranks are refused because a constant host name or process ID counts as a date.
 
 Trigger: plain use. Each file has a step number and the text `juno0001`, `nid-001012` or `pid 482113` of its rank.
-Expected: the data, since a constant text "such as a host name" may always differ. CONTROL=1 uses `host-1`.
+Expected: the data, since the time coordinate or `share_index` confirms the steps. CONTROL=1 uses `host-1`.
 """
 
 import cep
@@ -25,8 +25,9 @@ def find_violations():
                     if has_time_coordinate:
                         coordinates["time"] = ("time", [step], {"units": "days since 2020-01-01"})
                     xr.Dataset(variables, coordinates).to_netcdf(directory / f"{step}_{rank}.nc")
+                label = None if has_time_coordinate else "step"
                 try:
-                    result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", "T", concat_dim="time")
+                    result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", "T", concat_dim="time", share_index=label)
                 except ValueError as error:
                     yield f"{prefix=} {has_time_coordinate=}: {error}"
                 else:

@@ -19,7 +19,7 @@ def find_violations():
             for name, latitudes in {"south": slice(-90, bound), "north": slice(-bound, 90)}.items():
                 expected.isel(member=member).sel(lat=latitudes).to_netcdf(directory / f"{member}_{name}.nc")
         try:
-            result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", concat_dim="member")
+            result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", concat_dim="member", share_index=True)
         except ValueError as error:
             yield str(error)
         else:

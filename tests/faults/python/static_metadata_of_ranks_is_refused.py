@@ -1,6 +1,6 @@
 """Complete ranks are refused because of an unselected scalar or short vector that is constant in each rank.
 
-Trigger: plain use. Two ranks have the same 3 steps, no model time, and their own `tile_id` or `tile_bounds`.
+Trigger: `share_index=True`. Two ranks have the same 3 steps, no model time, and their own `tile_id` or `tile_bounds`.
 Expected: the field. Failure: `ValueError`. CONTROL=1 omits that variable.
 """
 
@@ -20,7 +20,7 @@ def find_violations():
                         dataset[name] = rank if name == "tile_id" else (("time", "side"), [[rank, rank + 1]])
                     dataset.to_netcdf(directory / f"{step}_{rank}.nc")
             try:
-                result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", "T", concat_dim="time")
+                result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", "T", concat_dim="time", share_index=True)
             except ValueError as error:
                 yield f"{name}: {error!r}"
             else:

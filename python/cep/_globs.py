@@ -1,0 +1,100 @@
+"""Matches paths as Python's `glob` does, and orders them by the numbers in their names."""
+
+import fnmatch
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
+
+from cep.errors import InvalidRequestError
+
+_INTEGER = re.compile(r"[0-9]+")
+_REAL_NUMBER = re.compile(r"[-+]?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?")
+_DECIMAL_POINT = re.compile(r"[0-9][.,p]")
+
+
+def normalize_pattern(pattern: str) -> str:
+    """Rewrites what fsspec would refuse or miss: `a**b` means `a*b`, and `.` is no component."""
+    parts = (part for part in pattern.split("/") if part not in ("", "."))
+    return "/".join(part if part == "**" else re.sub(r"\*+", "*", part) for part in parts)
+
+
+def match_path(pattern: str, path: str) -> bool:
+    """Returns whether the normalized `pattern` matches `path`. Wildcards skip hidden names."""
+    return _match_parts(pattern.split("/"), path.split("/"))
+
+
+def _match_parts(patterns: Sequence[str], names: Sequence[str]) -> bool:
+    if not patterns or not names:
+        return not names and all(pattern == "**" for pattern in patterns)
+    is_visible = not names[0].startswith(".") or patterns[0].startswith(".")
+    if patterns[0] == "**":
+        return _match_parts(patterns[1:], names) or is_visible and _match_parts(patterns, names[1:])
+    is_match = is_visible and fnmatch.fnmatchcase(names[0], patterns[0])
+    return is_match and _match_parts(patterns[1:], names[1:])
+
+
+def sort_paths(paths: Iterable[str]) -> list[str]:
+    """Sorts `paths` as texts, except that a run of digits is an integer: 2 precedes 10."""
+    return sorted(paths, key=lambda path: (_build_key(path, _INTEGER, _parse_integer), path))
+
+
+def check_order(paths: Sequence[str]) -> None:
+    """Refuses the result of `sort_paths` if another reading of the names gives another order."""
+    for reading, keys in _iter_readings(paths):
+        # A reading under which two names are equal, as 0.1 and 0.10, is not the intended one.
+        if len(set(keys)) == len(keys):
+            for index in range(len(paths) - 1):
+                if keys[index] > keys[index + 1]:
+                    raise InvalidRequestError(
+                        f"the order along concat_dim is ambiguous: {paths[index]} precedes "
+                        f"{paths[index + 1]} if their numbers are integers, but not if they are "
+                        f"{reading}; pass url as a list in the intended order"
+                    )
+
+
+def _iter_readings(paths: Sequence[str]) -> Iterator[tuple[str, list[Any]]]:
+    """Yields each other meaning that the numbers in `paths` may have, and its sort keys."""
+    unsigned_prefixes = {
+        path[: match.start()].removesuffix("+")
+        for path in paths
+        for match in _INTEGER.finditer(path)
+    }
+
+    def parse_real_number(match: re.Match[str]) -> tuple[str, float]:
+        text, prefix = match[0], match.string[: match.start()]
+        # The hyphen in `member-2` is a separator, unless another name has no sign there.
+        if text[0] in "+-" and prefix[-1:].isalnum() and prefix not in unsigned_prefixes:
+            return text[0], float(text[1:])
+        return "", float(text)
+
+    yield "decimal fractions", [_build_key(path, _INTEGER, _parse_fraction) for path in paths]
+    yield "real numbers", [_build_key(path, _REAL_NUMBER, parse_real_number) for path in paths]
+    if len(set(map(len, paths))) == 1:
+        yield "fields of a fixed width, such as hexadecimal ones", list(paths)
+
+
+def _parse_integer(match: re.Match[str]) -> tuple[str, int]:
+    return "", int(match[0])
+
+
+def _parse_fraction(match: re.Match[str]) -> tuple[str, float]:
+    """Takes digits after a decimal point, as in `0.25` or `0p25`, or from a zero as a fraction."""
+    follows_point = _DECIMAL_POINT.match(match.string, max(match.start() - 2, 0), match.start())
+    is_fraction = follows_point or match[0].startswith("0")
+    return "", float(f"0.{match[0]}") if is_fraction else int(match[0])
+
+
+def _build_key(
+    path: str,
+    number_pattern: re.Pattern[str],
+    parse_number: Callable[[re.Match[str]], tuple[str, float]],
+) -> tuple[str | float, ...]:
+    """Alternates texts and numbers. `parse_number` also returns what belongs to the text before."""
+    key: list[str | float] = []
+    position = 0
+    for match in number_pattern.finditer(path):
+        separator, number = parse_number(match)
+        # The digit keeps the text order against names without a number here: `a.nc` before `a1.nc`.
+        key += f"{path[position : match.start()]}{separator}0", number
+        position = match.end()
+    return (*key, path[position:])

@@ -1,0 +1,320 @@
+"""Confirms that the files at one index of `concat_dim` belong to one step.
+
+Files for different variables or subdomains fit one index whether or not they belong together. They
+may share it only if a *label* agrees between them and is distinct at each index, or if the caller
+says so. A number that differs between files may be a step or a diagnostic, and one that agrees may
+be a step or a counter of records. So only coordinates and times are labels by default.
+"""
+
+import itertools
+import re
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+from numpy.typing import NDArray
+
+from cep._concatenation import File, list_stacked_names
+from cep._coordinates import DimensionIndexes
+from cep._storage import Storage
+from cep._tiles import ArrayRequest, Tile, TiledArray, load_arrays
+from cep.errors import InvalidRequestError
+
+_TIME_NAME_PATTERN = re.compile(r"x?times?|(valid|model|ocean)_time", re.IGNORECASE)
+_TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d[T_ ]\d\d:\d\d:\d\d(\.\d+)?Z?\s*")
+_SEPARATION_REMEDY = "add the missing files, or read each set of variables or subdomain separately"
+_REMEDY = (
+    f"{_SEPARATION_REMEDY}; or pass share_index=NAME of a variable or global attribute that "
+    "differs between all steps, share_index=True if each variable and subdomain has the same steps "
+    "in the same order, or share_index=False if each file has steps of its own"
+)
+
+
+class UnconfirmedPlacement(NamedTuple):
+    """The `files` along `dimension`, and why each index in `causes` may mix steps."""
+
+    files: Sequence[File]
+    dimension: str
+    causes: Mapping[int, str]
+
+    def check_selection(self, dataset: xr.Dataset, indexes: DimensionIndexes) -> None:
+        """Refuses a selection of the variables in `dataset` that has an unconfirmed index."""
+        if (length := dataset.sizes.get(self.dimension)) is None:
+            return
+        selected = np.ravel(indexes.get(self.dimension, range(length))).tolist()
+        names = {name for name, item in dataset.data_vars.items() if self.dimension in item.dims}
+        files = [file for file in self.files if names & file.dataset.variables.keys()]
+        # Such a result is the concatenation of these files, whatever the others have.
+        if selected == list(range(length)) and _is_sequence(files, self.dimension, length):
+            return
+        for index in selected:
+            if index in self.causes:
+                raise InvalidRequestError(self.causes[index])
+
+
+class _UnconfirmedError(Exception):
+    """Ends a check with a cause that applies to all indexes."""
+
+
+class _Row(NamedTuple):
+    """The value of a label at one index of one file."""
+
+    position: int
+    url: str
+    value: Hashable
+    """None if it is missing."""
+    context: Hashable
+    """Undecoded units, and the offset of the index within a file that has one value for all."""
+
+
+def check_placement(
+    storage: Storage, files: Sequence[File], dimension: str, share_index: bool | str | None
+) -> UnconfirmedPlacement | None:
+    """Returns None if the indexes of all `files` along `dimension` are confirmed."""
+    files = [f for f in files if _get_extent(f, dimension) and list_stacked_names(f, dimension)]
+    length = max((_get_extent(file, dimension).stop for file in files), default=0)
+    causes: dict[int, str] = {}
+    try:
+        if share_index is True:
+            _check_series(files, dimension, length)
+        elif isinstance(share_index, str):
+            causes = _check_named_label(storage, files, dimension, share_index)
+        else:
+            causes = _check_metadata(storage, files, dimension)
+    except _UnconfirmedError as error:
+        causes = dict.fromkeys(range(length), str(error))
+    return UnconfirmedPlacement(files, dimension, causes) if causes else None
+
+
+def _get_extent(file: File, dimension: str) -> range:
+    return file.placements[dimension].extent
+
+
+def _is_sequence(files: Iterable[File], dimension: str, length: int) -> bool:
+    """Returns whether `files` follow each other over the whole `length` of `dimension`."""
+    extents = [_get_extent(file, dimension) for file in files]
+    return [0, *(item.stop for item in extents)] == [*(item.start for item in extents), length]
+
+
+def _check_series(files: Sequence[File], dimension: str, length: int) -> None:
+    """Requires each file to belong to a sequence in its subdomain that has each index once."""
+    sequences = defaultdict(list)
+    for number, file in enumerate(files):
+        subdomain = frozenset(item for item in file.placements.items() if item[0] != dimension)
+        names = list_stacked_names(file, dimension)
+        for key in (names, *names):
+            sequences[subdomain, key].append(number)
+    remaining = set(range(len(files)))
+    for numbers in sequences.values():
+        if _is_sequence((files[number] for number in numbers), dimension, length):
+            remaining.difference_update(numbers)
+    if remaining:
+        raise _UnconfirmedError(
+            f"the position of {files[min(remaining)].url} is ambiguous: none of its variables has "
+            f"exactly one file for each index of {dimension!r}, whose length is {length}; "
+            f"{_SEPARATION_REMEDY}"
+        )
+
+
+def _check_named_label(
+    storage: Storage, files: Sequence[File], dimension: str, name: str
+) -> dict[int, str]:
+    """Returns the cause for each index at which files disagree on the label `name`."""
+    for file in files:
+        if _find_label(file, name, dimension) is None:
+            raise InvalidRequestError(
+                f"share_index is {name!r}, but {file.url} has no such global attribute, scalar or "
+                f"variable with the first dimension {dimension!r}"
+            )
+    rows = _load_rows(storage, files, dimension, [name])[name]
+    if cause := _find_repetition(rows, dimension):
+        raise _UnconfirmedError(f"label {name!r} {cause}; {_SEPARATION_REMEDY}")
+    return {
+        index: f"label {name!r} {cause}; {_SEPARATION_REMEDY}"
+        for index, cause in _find_conflicts(rows, dimension).items()
+    }
+
+
+def _check_metadata(storage: Storage, files: Sequence[File], dimension: str) -> dict[int, str]:
+    """Returns the cause for each index at which files disagree on a coordinate or a time."""
+    ordered = sorted(files, key=lambda file: _get_extent(file, dimension).start)
+    for left, right in itertools.pairwise(ordered):
+        if (shared_index := _get_extent(right, dimension).start) in _get_extent(left, dimension):
+            break
+    else:
+        return {}
+    metadata = _Metadata(storage, files, dimension)
+    if metadata.find_labels({dimension}):
+        # A coordinate without time units may only count the records of each file.
+        is_time = _has_time_units(metadata.variables[dimension])
+        return metadata.find_conflicts(set() if is_time else metadata.named_times)
+    labels = metadata.find_labels(metadata.times | metadata.coordinates)
+    causes = metadata.find_conflicts(metadata.times | labels)
+    if any(map(metadata.is_model_time, labels)):
+        return causes
+    if not labels:
+        raise _UnconfirmedError(
+            next(iter(causes.values()), None)
+            or f"the position of {left.url} and {right.url} is ambiguous: both fit index "
+            f"{shared_index} of {dimension!r}, but no coordinate or time confirms one step; "
+            f"{_REMEDY}"
+        )
+    # Any other label may be too coarse, or count records. A read compares the scalar coordinates.
+    others = {
+        name
+        for name, variable in metadata.variables.items()
+        if name not in labels and (variable.dims or name not in metadata.coordinates)
+    }
+    if conflicts := metadata.find_conflicts(others):
+        raise _UnconfirmedError(next(iter((causes or conflicts).values())))
+    return causes
+
+
+class _Metadata:
+    """The `variables` of `files` with one value for each index or file. They load on demand."""
+
+    def __init__(self, storage: Storage, files: Sequence[File], dimension: str) -> None:
+        self._storage, self._files, self._dimension = storage, files, dimension
+        self.variables = {
+            name: variable
+            for file in files
+            for name, variable in file.dataset.variables.items()
+            if variable.dims in ((), (dimension,))
+        }
+        items = self.variables.items()
+        self.coordinates = self.variables.keys() & {n for f in files for n in f.dataset.coords}
+        self.named_times = {name for name, item in items if _has_time_name(name, item)}
+        self.times = self.named_times | {name for name, item in items if _has_time_units(item)}
+        self._tables: dict[Hashable, list[_Row]] = {}
+
+    def _load_tables(self, names: set[Hashable]) -> dict[Hashable, list[_Row]]:
+        missing_names = names - self._tables.keys()
+        self._tables |= _load_rows(self._storage, self._files, self._dimension, missing_names)
+        return {name: self._tables[name] for name in sorted(names, key=str)}
+
+    def find_labels(self, names: set[Hashable]) -> set[Hashable]:
+        """Returns those of `names` that all files have, and whose values each name one index."""
+        return {
+            name
+            for name, rows in self._load_tables(names & self.variables.keys()).items()
+            if all(_find_label(file, name, self._dimension) is not None for file in self._files)
+            and not _find_repetition(rows, self._dimension)
+            and (name == self._dimension or self.variables[name].dims or _is_varying(rows))
+        }
+
+    def find_conflicts(self, names: set[Hashable]) -> dict[int, str]:
+        """Returns a message for each index at which two files disagree on one of `names`."""
+        return {
+            index: f"variable {name!r} {cause}, so they may belong to different steps; {_REMEDY}"
+            for name, rows in reversed(self._load_tables(names).items())
+            for index, cause in _find_conflicts(rows, self._dimension).items()
+        }
+
+    def is_model_time(self, name: Hashable) -> bool:
+        """Returns whether the label `name` is named as a time, and has dates with a time of day."""
+        texts = (str(row.value) for row in self._tables[name])
+        return name in self.named_times and (
+            _has_time_units(self.variables[name]) or all(map(_TIMESTAMP_PATTERN.fullmatch, texts))
+        )
+
+
+def _has_time_name(name: Hashable, variable: xr.Variable) -> bool:
+    is_named = _TIME_NAME_PATTERN.fullmatch(str(name)) is not None
+    return is_named or str(variable.attrs.get("standard_name")) == "time"
+
+
+def _has_time_units(variable: xr.Variable) -> bool:
+    units = str((variable.encoding | variable.attrs).get("units"))
+    return " since " in units or variable.dtype.kind == "M"
+
+
+def _is_varying(rows: Iterable[_Row]) -> bool:
+    """Returns whether a scalar changes along the dimension. A height or a rank says nothing."""
+    values = {row.position: row.value for row in rows}
+    return len(set(values.values())) > 1
+
+
+def _find_conflicts(rows: Iterable[_Row], dimension: str) -> dict[int, str]:
+    """Describes, by its index, each pair of files that have different values at one index."""
+    first_rows: dict[int, _Row] = {}
+    conflicts = {}
+    for row in rows:
+        first = first_rows.setdefault(row.position, row)
+        if (first.value, first.context) != (row.value, row.context):
+            conflicts[row.position] = (
+                f"of {first.url} and {row.url} differs at index {row.position} of {dimension!r} "
+                f"({first.value!s:.60} and {row.value!s:.60})"
+            )
+    return conflicts
+
+
+def _find_repetition(rows: Iterable[_Row], dimension: str) -> str | None:
+    """Describes a value that is missing, or that two indexes have."""
+    first_rows: dict[Hashable, _Row] = {}
+    for row in rows:
+        if row.value is None:
+            return f"of {row.url} is missing at index {row.position} of {dimension!r}"
+        first = first_rows.setdefault((row.value, row.context), row)
+        if first.position != row.position:
+            return (
+                f"of {first.url} and {row.url} is {row.value!s:.60} at both index "
+                f"{first.position} and index {row.position} of {dimension!r}"
+            )
+    return None
+
+
+def _find_label(file: File, name: Hashable, dimension: str) -> xr.Variable | None:
+    """Returns the variable or global attribute `name`, if it has a value for each index."""
+    variable = file.dataset.variables.get(name)
+    if variable is None and name in file.dataset.attrs:
+        return xr.Variable((), str(np.asarray(file.dataset.attrs[name]).tolist()))
+    return variable if variable is not None and variable.dims[:1] in ((), (dimension,)) else None
+
+
+def _load_rows(
+    storage: Storage, files: Sequence[File], dimension: str, names: Iterable[Hashable]
+) -> dict[Hashable, list[_Row]]:
+    """Reads the labels `names` from each file that has them, as one request."""
+    tables: dict[Hashable, list[_Row]] = {name: [] for name in sorted(names, key=str)}
+    sources = [
+        (name, file, variable)
+        for name, file in itertools.product(tables, files)
+        if (variable := _find_label(file, name, dimension)) is not None
+    ]
+    arrays = load_arrays(storage, [_build_request(storage, *source) for source in sources])
+    for (name, file, variable), array in zip(sources, arrays, strict=True):
+        units = (
+            str(variable.attrs["units"]) if " since " in str(variable.attrs.get("units")) else ""
+        )
+        for offset, position in enumerate(_get_extent(file, dimension)):
+            value = _convert_to_hashable(array[offset] if variable.ndim else array[0])
+            context = units, 0 if variable.ndim else offset
+            tables[name].append(_Row(position, file.url, value, context))
+    return tables
+
+
+def _build_request(
+    storage: Storage, name: Hashable, file: File, variable: xr.Variable
+) -> ArrayRequest:
+    """Requests all values of `variable`. A scalar gets an axis of length 1."""
+    shape = variable.shape or (1,)
+    is_stored = name in file.dataset.variables and name not in file.dataset.xindexes
+    encoded, extent = file.arrays[name] if is_stored else None, tuple(map(range, shape))
+    tile = Tile(file.url, variable.to_base_variable(), encoded, (0,) * len(shape), extent)
+    return TiledArray(storage, str(name), shape, variable.dtype, [tile], "", ""), extent
+
+
+def _convert_to_hashable(value: NDArray[Any] | Any) -> Hashable:  # noqa: ANN401
+    """Returns None for a missing value. A vector becomes a text, whose NaN equals itself."""
+    if isinstance(value, np.ndarray | np.void):
+        return repr(value.tolist())
+    if isinstance(value, bytes):
+        return value.decode("latin-1") or None
+    if isinstance(value, np.datetime64) and not pd.isna(value):
+        # Before numpy 2.2, equal times in different units have different hashes.
+        value = pd.Timestamp(value)
+    result: Hashable = None if pd.isna(value) or isinstance(value, str) and not value else value
+    return result
