@@ -17,8 +17,6 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::damage::DamageTracker;
-
 /// The CPU time in one heartbeat interval that idle timers do not reach, and a starved server does.
 const MIN_BUSY_CPU_TIME: Duration = Duration::from_millis(1);
 /// A server is lagging for [`LAG_DURATION`] after its timer was this late.
@@ -68,7 +66,6 @@ pub(super) fn start_heartbeats(
     client: &SchedulerClient,
     server: RangeServer,
     node: NodeId,
-    damage: Arc<DamageTracker>,
 ) -> Result<AbortOnDropHandle<()>, Error> {
     let create_sample = move |is_saturated, is_lagging| {
         (
@@ -78,15 +75,17 @@ pub(super) fn start_heartbeats(
                 sent_at: None,
                 is_saturated,
                 is_lagging,
-                absence_revision: damage.get_damage_id(),
+                absence_revision: None,
             },
         )
     };
     let (sender, samples) = watch::channel(create_sample(false, false));
     let (replicas, mut closure) = (client.get_replicas(), samples.clone());
     let monitor = Mutex::new(CpuMonitor::new());
+    let holder = server.clone();
     let get_heartbeat = Arc::new(move || {
         let (sampled_at, mut heartbeat) = *samples.borrow();
+        heartbeat.absence_revision = holder.get_absence_revision();
         heartbeat.is_lagging |= is_overdue(sampled_at);
         let ran_at = sampled_at.max(monitor.lock().find_busy_time());
         (ran_at.elapsed() < PROBE_INTERVAL).then_some(heartbeat)
@@ -117,7 +116,6 @@ pub(super) fn start_heartbeats(
                 u128::from(2 * busy_ms) >= NODE_HEARTBEAT_INTERVAL.as_millis(),
                 Instant::now() < lagging_until,
             );
-            server.set_damage_id(sample.1.absence_revision);
             sender.send_replace(sample);
         }
     })))

@@ -2,7 +2,6 @@
 
 mod address;
 mod cache;
-mod damage;
 mod fetcher;
 mod heartbeats;
 mod revocations;
@@ -31,7 +30,8 @@ use crate::cache::Cache;
 use crate::stage::Stages;
 use tasks::TaskRunner;
 
-/// The limit of the open published files. They get at most a quarter of the descriptors.
+/// The limit of the open published files. They get at most an eighth of the descriptors, since
+/// connections get half and blocked reads a quarter.
 const MAX_OPEN_FILE_COUNT: u64 = 4096;
 /// The least pause between two steps of the search for changed files.
 const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
@@ -43,7 +43,8 @@ pub struct NodeOptions {
     pub data_directory: PathBuf,
     /// The label in status output and errors. The default is the host name and the directory.
     pub name: Option<String>,
-    /// A publication or a seal fails when its disk operations make no progress for this long.
+    /// A publication or a seal fails when its disk operations make no progress for this long,
+    /// and a file counts as lost while one read of it has lasted this long.
     pub disk_timeout: Duration,
     /// Whether copies on storage that a reboot clears count as copies.
     pub trusts_volatile_storage: bool,
@@ -90,13 +91,14 @@ async fn serve_store(
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
     let _revocations = revocations::persist_revocations(&directory, &endpoint);
     let server = RangeServer::start(endpoint.clone(), listener, &options.peer);
-    server.set_holder(node, store.clone());
+    server
+        .set_holder(node, store.clone(), options.disk_timeout)
+        .map_err(|error| Error::failed("start the thread of the absence list", error))?;
     let _monitor = start_monitor(store.clone())?;
 
     let client = SchedulerClient::with_endpoint(config, endpoint.clone())
         .with_location(options.peer.location.clone());
-    let damage = Arc::new(damage::DamageTracker::new());
-    let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node, damage.clone())?;
+    let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node)?;
     let cache = Cache::new(
         Demand::new(store.clone()),
         open_cache_store(&options, node).await?,
@@ -121,7 +123,6 @@ async fn serve_store(
         options.peer.download_limit,
     );
     let mut holder = session::Holder {
-        damage,
         store,
         server,
         stages,
@@ -163,7 +164,7 @@ async fn open_store(
     directory: NodeDirectory,
     options: &NodeOptions,
 ) -> Result<Arc<HolderStore>, Error> {
-    let file_limit = (cep_transport::get_descriptor_limit() / 4).min(MAX_OPEN_FILE_COUNT) as usize;
+    let file_limit = (cep_transport::get_descriptor_limit() / 8).min(MAX_OPEN_FILE_COUNT) as usize;
     let file_limit = NonZeroUsize::new(file_limit).unwrap_or(NonZeroUsize::MIN);
     let store = tokio::task::spawn_blocking(move || HolderStore::open(directory, file_limit));
     let mut store = store.await.map_err(Error::other)??;

@@ -11,7 +11,6 @@ use cep_session::{Error, SchedulerClient, Session, SessionEnd, SessionEvent};
 use cep_store::holder::HolderStore;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::damage::DamageTracker;
 use super::tasks::TaskRunner;
 use crate::cache::Cache;
 use crate::stage::Stages;
@@ -25,7 +24,6 @@ pub(super) struct Holder {
     pub server: RangeServer,
     pub stages: Stages,
     pub cache: Arc<Cache>,
-    pub damage: Arc<DamageTracker>,
     pub address: SocketAddr,
 }
 
@@ -55,7 +53,7 @@ impl Holder {
                 Some(SessionEvent::Attached { peer }) => {
                     self.store.request_announcement(None);
                     self.cache.set_attached(true);
-                    self.damage.handle_attachment();
+                    self.server.record_attachment();
                     tasks.handle_attachment();
                     attachment = Some((peer, UploadLoad::default()));
                 }
@@ -75,9 +73,7 @@ impl Holder {
                 }
                 Some(SessionEvent::Worker(_)) | None => {}
             }
-            self.server.update_blocked_files();
             for holdings in self.store.take_announcements() {
-                self.damage.handle_holdings(&holdings);
                 tasks.retry_incomplete_record(holdings.version);
                 if attachment.is_some() {
                     session.send(Report::Holder(HolderReport::Holdings(holdings)));

@@ -59,7 +59,6 @@ struct ServerState {
     memory: ServerMemory,
     /// The last use of the connection that was last closed at the connection limit.
     evicted_use: Mutex<Option<Instant>>,
-    damage_id: Mutex<Option<u32>>,
 }
 
 /// Where the blocks of a pull come from.
@@ -91,16 +90,20 @@ impl ServerState {
     /// Returns the reply to [`ToSource::ListHoldings`](cep_messages::pull::ToSource::ListHoldings).
     async fn list_holdings(&self, version: VersionId, node: Option<NodeId>) -> FromSource {
         match self.holder.get().filter(|_| self.is_addressed(node)) {
-            Some((_, disk)) => FromSource::Absences(disk.list_absences(version).await),
+            Some((_, disk)) => FromSource::Absences(disk.absences.list_absences(version).await),
             None => FromSource::ProbeReply(self.get_probe_reply(None)),
         }
+    }
+
+    fn get_absence_revision(&self) -> Option<u32> {
+        self.holder.get()?.1.absences.get_revision()
     }
 
     /// Returns the reply to a probe, or to a ping from `host`.
     fn get_probe_reply(&self, host: Option<IpAddr>) -> ProbeReply {
         ProbeReply {
             delivered_host: host.filter(|&host| self.deliveries.has_recent(host)),
-            absence_revision: *self.damage_id.lock(),
+            absence_revision: self.get_absence_revision(),
             node: self.holder.get().map(|&(node, _)| node),
             is_full: self
                 .evicted_use
@@ -122,7 +125,6 @@ impl RangeServer {
             deliveries: Deliveries::default(),
             memory: ServerMemory::new(),
             evicted_use: Mutex::default(),
-            damage_id: Mutex::default(),
             send_queue: SendQueue::new(options.upload_limit),
         });
         socket::select_congestion_control(&listener);
@@ -133,11 +135,19 @@ impl RangeServer {
         }
     }
 
-    /// Serves the published files of `source` as `node`. Only the first call has an effect.
-    pub fn set_holder(&self, node: NodeId, source: Arc<HolderStore>) {
-        self.state
+    /// Serves the published files of `source` as `node`. Only the first call has an effect. A file
+    /// counts as lost while a system call on it has lasted for `disk_timeout`.
+    pub fn set_holder(
+        &self,
+        node: NodeId,
+        source: Arc<HolderStore>,
+        disk_timeout: Duration,
+    ) -> std::io::Result<()> {
+        let _ = self
+            .state
             .holder
-            .get_or_init(|| (node, DiskSource::new(source)));
+            .set((node, DiskSource::start(source, disk_timeout)?));
+        Ok(())
     }
 
     /// Serves `cache`, and tells it the demand for the published files. Only the first call has an
@@ -146,9 +156,9 @@ impl RangeServer {
         self.state.cache.get_or_init(|| cache);
     }
 
-    /// Sets the damage ID of the replies to pings.
-    pub fn set_damage_id(&self, damage_id: Option<u32>) {
-        *self.state.damage_id.lock() = damage_id;
+    /// Returns the holder's [`ProbeReply::absence_revision`].
+    pub fn get_absence_revision(&self) -> Option<u32> {
+        self.state.get_absence_revision()
     }
 
     /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.
@@ -177,10 +187,10 @@ impl RangeServer {
         self.state.send_queue.get_device_delay()
     }
 
-    /// Makes the holder's next announcements omit the files that are blocked now.
-    pub fn update_blocked_files(&self) {
+    /// Records that a leader has the holder's announcements, which show any version that it has lost.
+    pub fn record_attachment(&self) {
         if let Some((_, disk)) = self.state.holder.get() {
-            disk.update_blocked_files();
+            disk.absences.record_attachment();
         }
     }
 }

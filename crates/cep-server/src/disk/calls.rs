@@ -3,19 +3,17 @@
 //! A call occupies a slot of its [`Lane`]. A call that does not return loses the slot, and no
 //! further call starts on its file. No call has a timeout.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use cep_core::worker::UNAVAILABLE_THRESHOLD;
-use cep_messages::pull::BLOCKED_READ_THRESHOLD;
+use cep_messages::pull::{Absence, BLOCKED_READ_THRESHOLD};
 use cep_session::resume_panic;
-use cep_store::holder::CallClock;
+use cep_store::holder::{CallClock, FileAbsences};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::thread::{Pid, gettid};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
@@ -34,16 +32,6 @@ const THREAD_START_TIMEOUT: Duration = Duration::from_secs(12);
 const MAX_LANE_THREAD_COUNT: usize = 256;
 /// A lane in which this many files are blocked may have used up its threads.
 const MIN_BLOCKED_FILE_COUNT: usize = MAX_LANE_THREAD_COUNT / SLOT_COUNT as usize - 1;
-/// The limit of the files that are listed as blocked only because their lane is.
-const MAX_REFUSED_FILE_COUNT: usize = 1 << 16;
-
-/// Why an operation cannot end.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Blocked {
-    File,
-    /// No thread has started its call, which says nothing about its file.
-    NoThread,
-}
 
 /// A bound on the concurrent calls for one file system of a version, or for one device.
 pub(super) struct Lane {
@@ -106,8 +94,19 @@ impl Call {
         self.waiting_at >= due_at
     }
 
-    fn lacks_thread(&mut self, now: Instant) -> bool {
-        self.thread.get().is_none() && now >= self.excused_at + THREAD_START_TIMEOUT
+    /// Returns why the call keeps its file from being served. `disk_timeout` counts from the time at
+    /// which it was seen to be blocked, so that a pause of the process does not end it.
+    fn get_absence(&mut self, now: Instant, disk_timeout: Duration) -> Option<Absence> {
+        if self.thread.get().is_none() {
+            return (now >= self.excused_at + THREAD_START_TIMEOUT).then_some(Absence::Untested);
+        }
+        self.is_blocked(now).then(|| {
+            let blocked_duration = now.saturating_duration_since(self.waiting_at);
+            match blocked_duration + BLOCKED_READ_THRESHOLD >= disk_timeout {
+                true => Absence::TimedOut,
+                false => Absence::Blocked,
+            }
+        })
     }
 }
 
@@ -122,15 +121,16 @@ fn is_runnable(thread: Pid) -> bool {
 }
 
 /// The running calls of a holder.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Calls(Arc<Mutex<CallTable>>);
 
 #[derive(Default)]
 struct CallTable {
     calls: FxHashMap<u64, Call>,
     call_count: u64,
-    /// The files that got no call because their lane was blocked, and when.
-    refused_files: FxHashMap<Arc<Path>, (Arc<Lane>, Instant)>,
+    disk_timeout: Duration,
+    /// The files of blocked file systems for whose test no thread was left.
+    untested_files: FxHashSet<Arc<Path>>,
 }
 
 /// Removes a call when it returns, panics or is never started.
@@ -172,13 +172,21 @@ impl Drop for CallGuard {
 }
 
 impl Calls {
+    /// A file is [`Absence::TimedOut`] once a system call on it has lasted for `disk_timeout`.
+    pub fn new(disk_timeout: Duration) -> Self {
+        Self(Arc::new(Mutex::new(CallTable {
+            disk_timeout,
+            ..CallTable::default()
+        })))
+    }
+
     /// Runs `work`, which accesses the file at `path`, in a slot of `lane`.
     pub async fn run_call<T: Send + 'static>(
         &self,
         lane: &Arc<Lane>,
         path: &Arc<Path>,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Blocked> {
+    ) -> Result<T, Absence> {
         let call = async {
             loop {
                 let slot = lane.acquire_slots(1).await;
@@ -242,59 +250,76 @@ impl Calls {
         lane: &Arc<Lane>,
         path: &Path,
         operation: impl Future<Output = T>,
-    ) -> Result<T, Blocked> {
+    ) -> Result<T, Absence> {
         let (mut operation, started_at) = (pin!(operation), Instant::now());
-        while !self.has_call(path, Call::is_blocked) {
+        loop {
+            if let Some(reason) = self.get_absence(path) {
+                return Err(reason);
+            }
             if let Ok(result) = timeout(STALL_THRESHOLD, &mut operation).await {
                 return Ok(result);
             }
-            if self.has_call(path, Call::lacks_thread) {
-                return Err(Blocked::NoThread);
-            }
             if self.inspect_lane(lane, started_at) {
-                let refused_files = &mut self.0.lock().refused_files;
-                if refused_files.len() < MAX_REFUSED_FILE_COUNT {
-                    refused_files.insert(path.into(), (lane.clone(), Instant::now()));
-                }
-                break;
+                return Err(self.get_absence(path).unwrap_or(Absence::Untested));
             }
         }
-        Err(Blocked::File)
     }
 
-    /// Returns the files with a blocked call, and those that a lane has refused since its last return.
-    pub fn list_blocked_files(&self) -> BTreeSet<Arc<Path>> {
-        let (mut table, now) = (self.0.lock(), Instant::now());
-        (table.refused_files)
-            .retain(|_, (lane, refused_at)| *lane.returned_at.lock() < *refused_at);
-        let mut paths = Vec::from_iter(table.refused_files.keys().cloned());
+    /// Returns the strongest reason for which a call on `path` keeps that file from being served.
+    fn get_absence(&self, path: &Path) -> Option<Absence> {
+        let (table, now) = (&mut *self.0.lock(), Instant::now());
         let calls = table.calls.values_mut();
-        paths.extend(calls.filter_map(|call| call.is_blocked(now).then(|| call.path.clone())));
-        drop(table);
-        paths.into_iter().collect()
+        calls
+            .filter(|call| call.path.as_os_str() == path.as_os_str())
+            .filter_map(|call| call.get_absence(now, table.disk_timeout))
+            .max()
     }
 
-    /// Returns whether a blocked lane has recently refused `path`, and has had no return since.
-    pub fn is_refused(&self, path: &Path) -> bool {
-        let table = self.0.lock();
-        let refusal = table.refused_files.get(path);
-        refusal.is_some_and(|(lane, refused_at)| {
-            refused_at.elapsed() < UNAVAILABLE_THRESHOLD && *lane.returned_at.lock() < *refused_at
-        })
+    /// Returns the files that are untested, or that their own calls keep from being served.
+    pub fn list_blocked_files(&self) -> FileAbsences {
+        let (table, now) = (&mut *self.0.lock(), Instant::now());
+        let untested = table.untested_files.iter();
+        let mut files =
+            FileAbsences::from_iter(untested.map(|path| (path.clone(), Absence::Untested)));
+        for call in table.calls.values_mut() {
+            if let Some(reason) = call.get_absence(now, table.disk_timeout) {
+                let entry = files.entry(call.path.clone()).or_insert(reason);
+                *entry = reason.max(*entry);
+            }
+        }
+        files
+    }
+
+    /// Lists the files at `paths` as untested, or ends that.
+    pub fn set_untested<'a>(
+        &self,
+        paths: impl IntoIterator<Item = &'a Arc<Path>>,
+        is_untested: bool,
+    ) {
+        let files = &mut self.0.lock().untested_files;
+        for path in paths {
+            match is_untested {
+                true => files.insert(path.clone()),
+                false => files.remove(path),
+            };
+        }
+    }
+
+    /// Returns how many calls `lane` may start without a slot. It has some threads of its own, so that
+    /// another blocked file system leaves it those.
+    pub fn count_free_threads(&self, lane: &Lane) -> usize {
+        let own_count = (*SHARED_THREAD_COUNT / 8).max(SLOT_COUNT as usize);
+        let shared_count = SHARED_THREAD_COUNT.saturating_sub(self.0.lock().calls.len());
+        shared_count.max(own_count.saturating_sub(lane.call_count.load(Ordering::Relaxed)))
     }
 
     /// Returns whether no further call may start on `path` for now.
     pub fn is_stalled(&self, path: &Path) -> bool {
-        self.has_call(path, |call, now| {
-            call.get_age(now) >= STALL_THRESHOLD || !call.lane.has_own_threads()
+        let (table, now) = (self.0.lock(), Instant::now());
+        table.calls.values().any(|call| {
+            call.path.as_os_str() == path.as_os_str()
+                && (call.get_age(now) >= STALL_THRESHOLD || !call.lane.has_own_threads())
         })
-    }
-
-    /// Returns whether a call on `path` satisfies `predicate` at the current time.
-    fn has_call(&self, path: &Path, predicate: fn(&mut Call, Instant) -> bool) -> bool {
-        let (mut table, now) = (self.0.lock(), Instant::now());
-        let mut calls = table.calls.values_mut();
-        calls.any(|call| call.path.as_os_str() == path.as_os_str() && predicate(call, now))
     }
 
     /// Frees the slots of the calls of `lane` that delay others without loading the device. Returns
@@ -339,9 +364,11 @@ mod tests {
 
     use super::*;
 
+    const DISK_TIMEOUT: Duration = Duration::from_secs(60);
+
     #[test]
     fn call_whose_thread_only_needs_a_core_is_not_blocked() {
-        let (calls, path) = (Calls::default(), Arc::from(Path::new("a")));
+        let (calls, path) = (Calls::new(DISK_TIMEOUT), Arc::from(Path::new("a")));
         let later = Instant::now() + 2 * BLOCKED_READ_THRESHOLD;
         let is_blocked = || {
             calls
@@ -356,21 +383,50 @@ mod tests {
         assert!(!call.observe_reads(is_blocked));
     }
 
+    #[test]
+    fn blocked_call_is_final_only_after_the_disk_timeout_in_running_time() {
+        let (calls, path) = (Calls::new(DISK_TIMEOUT), Arc::from(Path::new("a")));
+        let guard = calls.register_call(&Arc::default(), &path, None);
+        // No thread has this ID, so it is not runnable.
+        guard.thread.set(Pid::from_raw(i32::MAX).unwrap()).unwrap();
+        let resumed_at = Instant::now() + 2 * DISK_TIMEOUT;
+        let get_absence = |seconds| {
+            let now = resumed_at + Duration::from_secs(seconds);
+            calls
+                .0
+                .lock()
+                .calls
+                .get_mut(&guard.id)?
+                .get_absence(now, DISK_TIMEOUT)
+        };
+
+        let absences = [0, 54, 55].map(get_absence);
+
+        assert_eq!(
+            absences,
+            [Absence::Blocked, Absence::Blocked, Absence::TimedOut].map(Some)
+        );
+    }
+
     #[tokio::test]
     async fn call_without_a_thread_does_not_make_its_file_blocked() {
-        let (calls, lane, path) = (Calls::default(), Arc::default(), Arc::from(Path::new("a")));
+        let (calls, lane, path) = (
+            Calls::new(DISK_TIMEOUT),
+            Arc::default(),
+            Arc::from(Path::new("a")),
+        );
         let _call = calls.register_call(&lane, &path, None);
         for call in calls.0.lock().calls.values_mut() {
             call.excused_at -= THREAD_START_TIMEOUT;
             assert!(!call.is_blocked(Instant::now() + 2 * THREAD_START_TIMEOUT));
         }
         let wait = calls.wait_unless_blocked(&lane, &path, std::future::pending::<()>());
-        assert_eq!(wait.await, Err(Blocked::NoThread));
+        assert_eq!(wait.await, Err(Absence::Untested));
     }
 
     #[test]
     fn late_return_restarts_the_calls_that_are_queued_behind_it() {
-        let (calls, path) = (Calls::default(), Arc::from(Path::new("a")));
+        let (calls, path) = (Calls::new(DISK_TIMEOUT), Arc::from(Path::new("a")));
         let register = |_| calls.register_call(&Arc::default(), &path, None);
         let mut guards = Vec::from_iter((0..2 * SLOT_COUNT).map(register));
         for (&id, call) in &mut calls.0.lock().calls {
@@ -388,7 +444,7 @@ mod tests {
     #[tokio::test]
     #[expect(clippy::await_holding_lock, reason = "the lock blocks the calls")]
     async fn only_a_file_whose_call_does_not_return_is_blocked() {
-        let (calls, lane) = (Calls::default(), Arc::default());
+        let (calls, lane) = (Calls::new(DISK_TIMEOUT), Arc::default());
         let (gate, started_count) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
         let [blocked, healthy] = ["blocked", "healthy"].map(|name| Arc::from(Path::new(name)));
         let read_blocked = || {
@@ -404,9 +460,12 @@ mod tests {
             tokio::join!(blocked_reads, calls.run_call(&lane, &healthy, || 7));
         assert_eq!(healthy_result, Ok(7));
         assert!(results.iter().all(Result::is_err));
-        assert_eq!(read_blocked().await, Err(Blocked::File));
+        assert_eq!(read_blocked().await, Err(Absence::Blocked));
         assert_eq!(started_count.load(Ordering::Relaxed), SLOT_COUNT as usize);
-        assert_eq!(calls.list_blocked_files(), [blocked.clone()].into());
+        assert_eq!(
+            calls.list_blocked_files(),
+            [(blocked.clone(), Absence::Blocked)].into()
+        );
 
         drop(closed_gate);
         while !calls.list_blocked_files().is_empty() {

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use cep_messages::pull::Absence;
 use cep_store::holder::{OpenFile, UncachedBlock};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::calls::{Blocked, Calls, Lane, SLOT_COUNT, STALL_THRESHOLD};
+use super::calls::{Calls, Lane, SLOT_COUNT, STALL_THRESHOLD};
 use super::depth::DepthTuner;
 use super::elevator::{Elevator, Span};
 
@@ -58,7 +59,7 @@ impl Device {
             file, positions, ..
         }: UncachedBlock,
         read_ahead: Range<u64>,
-    ) -> Result<(), Blocked> {
+    ) -> Result<(), Absence> {
         let state = &self.state;
         let (completion, completed) = oneshot::channel();
         let (inode, path) = (file.inode(), file.path().clone());

@@ -6,11 +6,12 @@
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
+use cep_messages::pull::Absence;
 use cep_session::resume_panic;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::calls::{Blocked, Calls, Lane, STALL_THRESHOLD};
+use super::calls::{Calls, Lane, STALL_THRESHOLD};
 
 pub(super) struct InlineReader {
     calls: Calls,
@@ -41,7 +42,7 @@ impl InlineReader {
         &self,
         path: &Arc<Path>,
         read: impl FnOnce() -> Option<T> + Send + 'static,
-    ) -> Result<Option<T>, Blocked> {
+    ) -> Result<Option<T>, Absence> {
         let (calls, lane) = (self.calls.clone(), self.lane.clone());
         let (threads, file) = (self.threads.clone(), path.clone());
         let task = tokio::spawn(async move {
@@ -75,14 +76,14 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn a_read_that_blocks_its_thread_leaves_the_runtime_running() {
-        let reader = InlineReader::start(Calls::default());
+        let reader = InlineReader::start(Calls::new(std::time::Duration::MAX));
         let [blocked, healthy] = ["blocked", "healthy"].map(|name| Arc::from(Path::new(name)));
         assert_eq!(reader.try_read(&healthy, || Some(7)).await, Ok(Some(7)));
 
         let (_sender, receiver) = std::sync::mpsc::channel::<()>();
         let blocked_read = reader.try_read(&blocked, move || receiver.recv().ok());
 
-        assert_eq!(blocked_read.await, Err(Blocked::File));
+        assert_eq!(blocked_read.await, Err(Absence::Blocked));
         assert_eq!(reader.try_read(&healthy, || Some(7)).await, Ok(None));
     }
 }

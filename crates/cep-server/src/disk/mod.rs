@@ -4,12 +4,14 @@
 //! A slow or queued read has no timeout. Only a file whose own system call does not return is
 //! answered with [`Absence::Blocked`].
 
+mod absences;
 mod calls;
 mod depth;
 mod device;
 mod elevator;
 mod inline;
-mod lanes;
+mod mounts;
+mod search;
 mod thread_limit;
 
 use std::ops::Range;
@@ -20,8 +22,7 @@ use std::time::{Duration, Instant};
 
 use cep_layout::{LEAF_BYTES, VersionId};
 use cep_messages::pull::{
-    Absence, Absences, BlockOutcome, BlockRequest, DAMAGE_SUSPICION_DURATION, MAX_READ_AHEAD_BYTES,
-    Pull,
+    Absence, BlockOutcome, BlockRequest, DAMAGE_SUSPICION_DURATION, MAX_READ_AHEAD_BYTES, Pull,
 };
 use cep_session::run_blocking;
 use cep_store::BlockSource;
@@ -33,10 +34,12 @@ use tokio::time::timeout;
 
 use super::response::Response;
 use super::send_queue::SendQueue;
-use calls::{Blocked, Calls, Lane, STALL_THRESHOLD};
+use absences::AbsenceService;
+use calls::{Calls, Lane, STALL_THRESHOLD};
 use device::Device;
 use inline::InlineReader;
-use lanes::Lanes;
+use mounts::Mounts;
+use search::Search;
 
 /// The proof of each run hashes up to two groups, so a block with more runs gets its own thread.
 const MAX_INLINE_RUN_COUNT: usize = 512;
@@ -52,12 +55,22 @@ const READ_AHEAD_LEAF_COUNT: u64 = MAX_READ_AHEAD_BYTES / LEAF_BYTES;
 /// The outcome and the payload of one block.
 type BlockResult = (BlockOutcome, Vec<u8>);
 
+/// The calls of one version on one file system.
+#[derive(Default)]
+struct FileSystem {
+    /// For the calls that may open a file.
+    lane: Arc<Lane>,
+    /// For the calls of tests, which wait behind no others.
+    test_lane: Arc<Lane>,
+    search: Arc<Search>,
+}
+
 pub(super) struct DiskSource {
+    pub absences: AbsenceService,
     store: Arc<HolderStore>,
     calls: Calls,
     inline_reader: InlineReader,
-    /// For the calls that may open a file.
-    lanes: Mutex<FxHashMap<VersionId, Lanes>>,
+    mounts: Mutex<FxHashMap<VersionId, Arc<Mounts<FileSystem>>>>,
     /// For the reads of bytes outside the page cache. A cached read says nothing about the device.
     uncached_lanes: Mutex<FxHashMap<(VersionId, u64), Arc<Lane>>>,
     /// When a block of each version last failed its proof.
@@ -66,17 +79,18 @@ pub(super) struct DiskSource {
 }
 
 impl DiskSource {
-    pub fn new(store: Arc<HolderStore>) -> Self {
-        let calls = Calls::default();
-        Self {
+    pub fn start(store: Arc<HolderStore>, disk_timeout: Duration) -> std::io::Result<Self> {
+        let calls = Calls::new(disk_timeout);
+        Ok(Self {
+            absences: AbsenceService::start(store.clone(), calls.clone())?,
             store,
             inline_reader: InlineReader::start(calls.clone()),
             calls,
-            lanes: Mutex::default(),
+            mounts: Mutex::default(),
             uncached_lanes: Mutex::default(),
             damaged_at: Mutex::default(),
             devices: Mutex::default(),
-        }
+        })
     }
 
     /// Reads the blocks of `pull` concurrently, however long that takes. The time that they wait for
@@ -94,10 +108,7 @@ impl DiskSource {
                         .retire_damage(pull.version, block, READ_AHEAD_LEAF_COUNT)
                         .await
                 {
-                    *result = self
-                        .read_block(&pull, index, queue)
-                        .await
-                        .unwrap_or_else(describe_blocked);
+                    *result = self.read_block(&pull, index, queue).await;
                 }
             }
         }
@@ -110,27 +121,12 @@ impl DiskSource {
             let cached = cached.next().flatten();
             async move {
                 match cached {
-                    Some(result) => Ok(result),
+                    Some(result) => result,
                     None => self.read_block(pull, index, queue).await,
                 }
             }
         });
-        let results = join_all(reads).await.into_iter();
-        results
-            .map(|result| result.unwrap_or_else(describe_blocked))
-            .collect()
-    }
-
-    pub fn update_blocked_files(&self) {
-        self.store
-            .set_blocked_files(self.calls.list_blocked_files());
-    }
-
-    /// Returns what the holder does not serve of `version`.
-    pub async fn list_absences(&self, version: VersionId) -> Absences {
-        let (store, calls) = (self.store.clone(), self.calls.clone());
-        // This visits every segment of the version.
-        run_blocking(move || store.list_absences(version, &calls.list_blocked_files())).await
+        join_all(reads).await
     }
 
     /// Verifies the holder's own copy of `block`, unless its file is blocked.
@@ -171,7 +167,7 @@ impl DiskSource {
     /// Reads the first blocks of a pull of many small files on one thread, which is much cheaper
     /// than a call for each. It skips uncached blocks, and ends after [`STALL_THRESHOLD`].
     async fn read_cached_blocks(&self, pull: &Arc<Pull>) -> Vec<Option<BlockResult>> {
-        if pull.blocks.len() < MIN_BATCH_BLOCK_COUNT {
+        if pull.blocks.len() < MIN_BATCH_BLOCK_COUNT || pull.is_test {
             return Vec::new();
         }
         let Ok(first_path) = self.store.get_block_path(pull.version, &pull.blocks[0]) else {
@@ -183,8 +179,9 @@ impl DiskSource {
             let _slot = lane.acquire_slots(1).await;
             let read_block = move |block: &BlockRequest, version| {
                 let path = store.get_block_path(version, block).ok();
-                let path =
-                    path.filter(|path| !calls.is_stalled(path) && !calls.is_refused(path))?;
+                let path = path.filter(|path| {
+                    !calls.is_stalled(path) && store.get_file_absence(path).is_none()
+                })?;
                 let (call, mut payload) = (calls.register_call(&lane, &path, None), Vec::new());
                 let outcome = call.observe_reads(|| {
                     store.try_read_block(version, block, ReadMode::Cached, &mut payload)
@@ -201,20 +198,38 @@ impl DiskSource {
         results.try_iter().collect()
     }
 
-    async fn read_block(
+    /// Reads block `index` of `pull`. If its file is blocked, searches that file system for others.
+    async fn read_block(&self, pull: &Arc<Pull>, index: usize, queue: &SendQueue) -> BlockResult {
+        let describe_absence = |reason| (BlockOutcome::absent(reason), Vec::new());
+        let path = match self.store.get_block_path(pull.version, &pull.blocks[index]) {
+            Ok(path) => path,
+            Err(reason) => return describe_absence(reason),
+        };
+        let result = self.read_from_file(pull, index, path.clone(), queue).await;
+        result.unwrap_or_else(|reason| {
+            self.request_search(pull.version, path);
+            describe_absence(reason)
+        })
+    }
+
+    fn request_search(&self, version: VersionId, origin: Arc<Path>) {
+        let (store, mounts) = (self.store.clone(), self.get_mounts(version));
+        let file_system = mounts.find_mount(&origin).clone();
+        let search = file_system.search.clone();
+        search.request_search(&self.calls, origin, move || {
+            let mut files = store.list_file_samples(version);
+            files.retain(|file| Arc::ptr_eq(mounts.find_mount(&file.path), &file_system));
+            files
+        });
+    }
+
+    async fn read_from_file(
         &self,
         pull: &Arc<Pull>,
         index: usize,
+        path: Arc<Path>,
         queue: &SendQueue,
-    ) -> Result<BlockResult, Blocked> {
-        let path = match self.store.get_block_path(pull.version, &pull.blocks[index]) {
-            Ok(path) => path,
-            Err(reason) => return Ok((BlockOutcome::absent(reason), Vec::new())),
-        };
-        // Its cached bytes would look like a recovery to the receiver.
-        if self.calls.is_refused(&path) {
-            return Err(Blocked::File);
-        }
+    ) -> Result<BlockResult, Absence> {
         if pull.blocks[index].leaves.ranges().len() <= MAX_INLINE_RUN_COUNT {
             let (store, pull) = (self.store.clone(), pull.clone());
             let read = move || {
@@ -236,13 +251,28 @@ impl DiskSource {
             let read = move || store.read_block(version, &block, &mut Vec::new());
             let lane = self.get_lane(version, &path);
             if self.calls.run_call(&lane, &path, read).await.is_err() {
-                self.update_blocked_files();
+                self.store
+                    .set_blocked_files(self.calls.list_blocked_files());
             }
         }
-        let (lane, block) = (self.get_lane(pull.version, &path), &pull.blocks[index]);
+        let (mounts, block) = (self.get_mounts(pull.version), &pull.blocks[index]);
+        let file_system = mounts.find_mount(&path);
+        let lane = if pull.is_test {
+            &file_system.test_lane
+        } else {
+            &file_system.lane
+        };
+        if self.store.get_file_absence(&path) == Some(Absence::Untested)
+            && let Some(sample) = self.store.get_block_sample(pull.version, block)
+        {
+            self.calls
+                .run_call(lane, &path, move || sample.read_uncached())
+                .await?;
+            self.calls.set_untested([&path], false);
+        }
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_or_locate(&store, &request, index);
-        let mut cached_read = pin!(self.calls.run_call(&lane, &path, read));
+        let mut cached_read = pin!(self.calls.run_call(lane, &path, read));
         let mut busy = None;
         let result = match timeout(MAX_CACHED_READ_DURATION, &mut cached_read).await {
             Ok(result) => result,
@@ -257,7 +287,9 @@ impl DiskSource {
         };
         let _busy = busy.unwrap_or_else(|| queue.count_as_busy());
         let read_ahead = uncached.get_positions(pull.get_read_ahead(block));
-        let lane = if needs_queue(&uncached, read_ahead.clone()) {
+        let lane = if pull.is_test {
+            lane.clone()
+        } else if needs_queue(&uncached, read_ahead.clone()) {
             let device = self.get_device(uncached.file.device());
             device.fetch_block(uncached, read_ahead).await?;
             lane.clone()
@@ -271,9 +303,16 @@ impl DiskSource {
     }
 
     fn get_lane(&self, version: VersionId, path: &Path) -> Arc<Lane> {
-        let mut versions = self.lanes.lock();
-        let lanes = versions.entry(version).or_insert_with(Lanes::read_mounts);
-        lanes.get_lane(path)
+        self.get_mounts(version).find_mount(path).lane.clone()
+    }
+
+    fn get_mounts(&self, version: VersionId) -> Arc<Mounts<FileSystem>> {
+        let read_table = || Arc::new(Mounts::read_table());
+        self.mounts
+            .lock()
+            .entry(version)
+            .or_insert_with(read_table)
+            .clone()
     }
 
     fn get_device(&self, id: u64) -> Arc<Device> {
@@ -284,14 +323,6 @@ impl DiskSource {
             .or_insert_with(start_device)
             .clone()
     }
-}
-
-fn describe_blocked(blocked: Blocked) -> BlockResult {
-    let reason = match blocked {
-        Blocked::File => Absence::Blocked,
-        Blocked::NoThread => Absence::Unready,
-    };
-    (BlockOutcome::absent(reason), Vec::new())
 }
 
 /// Reads block `index` of `pull`, unless it is known to be outside the page cache.

@@ -8,12 +8,12 @@ use rustix::process::{Resource, getrlimit};
 
 const MAX_SHARED_THREAD_COUNT: u64 = 2048;
 
-/// Leaves three quarters of the process's threads and descriptors. A call may keep two files open.
+/// Leaves three quarters of the process's threads and descriptors. A call keeps its data file open.
 pub(super) static SHARED_THREAD_COUNT: LazyLock<usize> = LazyLock::new(|| {
     let limits = [
         getrlimit(Resource::Nproc).current,
         read_cgroup_limit(),
-        Some(cep_transport::get_descriptor_limit() / 2),
+        Some(cep_transport::get_descriptor_limit()),
     ];
     let quarters = limits.into_iter().flatten().map(|limit| limit / 4);
     quarters.fold(MAX_SHARED_THREAD_COUNT, u64::min) as usize

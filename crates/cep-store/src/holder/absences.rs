@@ -1,7 +1,6 @@
 //! Lists exactly what a holder does not serve, so that a receiver need not pull it to find out.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cep_layout::{RangeSet, SegmentId, VersionId};
@@ -9,20 +8,82 @@ use cep_messages::pull::{Absence, Absences, BlockOutcome};
 use cep_proof::GROUP_LEVEL;
 
 use super::groups::list_groups;
-use super::segment::HeldSegment;
+use super::segment::{HeldSegment, rank_reason};
+use super::source_file::FileAbsences;
 use super::store::HolderStore;
 
 /// The limit of the runs of leaves in one list, which must fit a frame. Pulls find any others.
 const MAX_RUN_COUNT: usize = 1 << 18;
 
+/// The absences of all versions of a store, and their revision.
+pub struct AbsenceList {
+    store: Arc<HolderStore>,
+    versions: BTreeMap<VersionId, VersionAbsences>,
+    revision: u32,
+}
+
+/// What a node does not serve of its own segments of one version.
+#[derive(Default)]
+struct VersionAbsences {
+    held_ids: RangeSet,
+    absences: Absences,
+}
+
+impl AbsenceList {
+    /// Revisions follow `first_revision`, which must differ from those of an earlier process.
+    pub fn new(store: Arc<HolderStore>, first_revision: u32) -> Self {
+        store.unlisted.lock().extend(store.list_held_versions());
+        Self {
+            store,
+            versions: BTreeMap::new(),
+            revision: first_revision,
+        }
+    }
+
+    /// Applies the changes of the store since the previous call. Does no I/O.
+    pub fn apply_changes(&mut self) {
+        let changed_versions = std::mem::take(&mut *self.store.unlisted.lock());
+        for version in changed_versions {
+            let previous = self.versions.remove(&version).unwrap_or_default();
+            let current = self.store.list_held_absences(version);
+            if current.absences != previous.absences {
+                self.revision = self.revision.wrapping_add(1);
+            }
+            if !current.held_ids.is_empty() {
+                self.versions.insert(version, current);
+            }
+        }
+    }
+
+    /// Returns a number that changes with the absences of the node's own segments.
+    pub fn get_revision(&self) -> u32 {
+        self.revision
+    }
+
+    /// Returns whether the node does not serve all of its own segments.
+    pub fn has_entries(&self) -> bool {
+        let mut lists = self.versions.values().map(|version| &version.absences);
+        lists.any(|list| !list.segments.is_empty() || !list.leaves.is_empty())
+    }
+
+    /// Returns what the node does not serve of `version` now, without a revision. Does no I/O.
+    pub fn list_absences(&mut self, version: VersionId) -> Absences {
+        let unheld_reason = self.store.get_unheld_reason(version);
+        self.apply_changes();
+        let (mut absences, mut unheld_ids) =
+            (Absences::default(), RangeSet::from(0..1 << SegmentId::BITS));
+        if let Some(held) = self.versions.get(&version) {
+            (absences, unheld_ids) = (held.absences.clone(), unheld_ids.subtract(&held.held_ids));
+        }
+        let ids = absences.segments.entry(unheld_reason).or_default();
+        *ids = ids.union(&unheld_ids);
+        absences
+    }
+}
+
 impl HolderStore {
-    /// Returns what the node does not serve of `version`, given the `blocked_files`. Does no I/O.
-    pub fn list_absences(
-        &self,
-        version: VersionId,
-        blocked_files: &BTreeSet<Arc<Path>>,
-    ) -> Absences {
-        let unheld_reason = self.get_unheld_reason(version);
+    fn list_held_absences(&self, version: VersionId) -> VersionAbsences {
+        let blocked_files = self.blocked_files.lock().clone();
         let held = self.get_version(version);
         let copies = Vec::from_iter(held.iter().flat_map(|held| held.segments.values()));
         let (mut absences, mut held_ids, mut run_count) = (Absences::default(), RangeSet::new(), 0);
@@ -30,7 +91,7 @@ impl HolderStore {
             let bound = &copies[0].bound;
             let id = u64::from(bound.id);
             held_ids.push(id..id + 1);
-            for (reason, groups) in list_unserved_groups(copies, blocked_files) {
+            for (reason, groups) in list_unserved_groups(copies, &blocked_files) {
                 if groups == list_groups(&bound.extent) {
                     absences
                         .segments
@@ -45,39 +106,37 @@ impl HolderStore {
                 }
             }
         }
-        let unheld_ids = RangeSet::from(0..1 << SegmentId::BITS).subtract(&held_ids);
-        let ids = absences.segments.entry(unheld_reason).or_default();
-        *ids = ids.union(&unheld_ids);
-        absences
+        VersionAbsences { held_ids, absences }
     }
 }
 
 /// Returns the groups that none of the `copies` of one segment serves, by reason.
 fn list_unserved_groups(
     copies: &[&Arc<HeldSegment>],
-    blocked_files: &BTreeSet<Arc<Path>>,
+    blocked_files: &FileAbsences,
 ) -> Vec<(Absence, RangeSet)> {
     let (mut reasons, mut unserved) = (Vec::new(), RangeSet::from(0..u64::MAX));
     for copy in copies {
         let (lacking, absent) = (copy.list_unserved_groups(), copy.bound.get_absent_groups());
-        for groups in [lacking.subtract(absent), absent.clone()] {
+        let untested = copy.health.lock().untested_groups.clone();
+        for groups in [
+            lacking.subtract(&absent.union(&untested)),
+            untested,
+            absent.clone(),
+        ] {
             if let BlockOutcome::Partial { reason, .. } =
                 copy.select_intact_leaves(&get_group_leaves(&groups))
             {
                 reasons.push((reason, groups));
             }
         }
-        if blocked_files.contains(copy.bound.source.path.as_path()) {
-            reasons.push((
-                Absence::Blocked,
-                list_groups(&copy.bound.extent).subtract(&lacking),
-            ));
+        if let Some(&reason) = blocked_files.get(copy.bound.source.path.as_path()) {
+            reasons.push((reason, list_groups(&copy.bound.extent).subtract(&lacking)));
         } else {
             unserved = unserved.intersect(&lacking);
         }
     }
-    // The copy that has published a group says why it is lacking.
-    reasons.sort_by_key(|&(reason, _)| reason == Absence::NotPublished);
+    reasons.sort_by_key(|&(reason, _)| rank_reason(reason));
     reasons.retain_mut(|(_, groups)| {
         *groups = groups.intersect(&unserved);
         unserved = unserved.subtract(groups);

@@ -82,14 +82,47 @@ impl HeldSegment {
         self.edge_source
             .iter()
             .for_each(|edges| files.close(&edges.path));
-        if let Some(checked) = checked {
+        if let Some(checked) = &checked {
             health.damaged_groups =
-                self.find_damaged_groups(checked, &previous.damaged_groups, is_direct);
+                self.find_damaged_groups(checked.clone(), &previous.damaged_groups, is_direct);
         }
         self.log_change(&previous, &health);
-        let is_changed = health != previous;
-        *self.health.lock() = health;
+        let mut current = self.health.lock();
+        // Further reads may have failed meanwhile.
+        health.untested_groups = current
+            .untested_groups
+            .subtract(&checked.unwrap_or_default());
+        let is_changed = health != *current;
+        *current = health;
         is_changed
+    }
+
+    /// Reads each untested group alone, which makes it served or damaged, and then calls `record_change`.
+    /// A read of a bad sector can take many seconds, so there is only one.
+    pub(super) fn test_groups(&self, record_change: impl Fn()) {
+        let _exclusive = self.lock_check();
+        let previous = self.health.lock().clone();
+        let find_untested = || self.health.lock().untested_groups.find_next(0);
+        while let Some(group) = find_untested() {
+            let (groups, is_readable) = (RangeSet::from(group..group + 1), self.is_readable(group));
+            let mut health = self.health.lock();
+            health.untested_groups = health.untested_groups.subtract(&groups);
+            if !is_readable {
+                health.damaged_groups.insert(group..group + 1);
+                self.failed_reads.lock().groups.insert(group..group + 1);
+            }
+            drop(health);
+            record_change();
+        }
+        let health = self.health.lock().clone();
+        self.log_change(&previous, &health);
+    }
+
+    fn is_readable(&self, group: u64) -> bool {
+        let mut sources = self.split_by_source((group..group + 1).into());
+        sources.all(|(source, groups)| {
+            hash_readable_groups(source, &self.bound.extent, groups).hashes() != [Hash::default()]
+        })
     }
 
     /// Waits for the end of another check, whose steps count as this thread's meanwhile.
@@ -115,13 +148,7 @@ impl HeldSegment {
             failed.includes_tree,
         );
         drop(failed);
-        let is_readable = |group| {
-            let mut sources = self.split_by_source((group..group + 1).into());
-            sources.all(|(source, groups)| {
-                hash_readable_groups(source, &bound.extent, groups).hashes() != [Hash::default()]
-            })
-        };
-        group.is_some_and(is_readable)
+        group.is_some_and(|group| self.is_readable(group))
             || includes_tree
                 && self
                     .get_tree()

@@ -13,7 +13,7 @@ use cep_proof::{Anchors, Block, Node, Tree, TreeSource};
 
 use super::file_cache::FileCache;
 use super::open_file::ReadMode;
-use super::segment::HeldSegment;
+use super::segment::{HeldSegment, rank_reason};
 
 /// Copies of one segment, each with its own leaves of a block.
 pub(super) type BlockShares = Vec<(Arc<HeldSegment>, RangeSet)>;
@@ -53,13 +53,10 @@ pub(super) fn read_combined_block(
                 BlockOutcome::Partial { reason, .. } if !unserved.is_empty() => Some(reason),
                 _ => None,
             });
-    // The copy that has published a group says why it is lacking.
-    Ok(
-        match reasons.min_by_key(|&reason| reason == Absence::NotPublished) {
-            Some(reason) => BlockOutcome::Partial { served, reason },
-            None => BlockOutcome::Complete,
-        },
-    )
+    Ok(match reasons.min_by_key(|&reason| rank_reason(reason)) {
+        Some(reason) => BlockOutcome::Partial { served, reason },
+        None => BlockOutcome::Complete,
+    })
 }
 
 impl VerifiedShares {

@@ -8,7 +8,7 @@ use cep_layout::{Extent, GROUP_BYTES, Hash, RangeSet, format_ranges};
 use cep_proof::{GROUP_LEVEL, Row, Tree};
 use rayon::prelude::*;
 
-use super::open_file::ReadAt;
+use super::open_file::{ReadAt, restart_call_clock};
 use super::progress::{check_not_cancelled, record_progress};
 use super::source_file::{SourceFile, SourceReader};
 
@@ -74,6 +74,7 @@ pub(super) fn read_groups(
     let result = reader.read_bytes(&offsets, data);
     // A read that fails also shows that the disk is not blocked.
     record_progress();
+    restart_call_clock();
     result?;
     let row = Row::from_bytes(&offsets, data).fold_to(GROUP_LEVEL);
     Ok((offsets, row))

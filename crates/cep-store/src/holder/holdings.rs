@@ -1,21 +1,18 @@
 //! Builds the announcement of one version to the leader.
 
-use std::collections::BTreeSet;
-use std::path::Path;
-use std::sync::Arc;
-
 use cep_layout::{CellGrid, CellId, Extent, GROUP_BYTES, RangeSet};
 use cep_messages::dispatch::{Holdings, MAX_PARTIAL_SEGMENT_BYTES};
 
 use super::groups::{get_group_bytes, list_groups};
 use super::segment::HeldSegment;
+use super::source_file::FileAbsences;
 use super::version::HeldVersion;
 
 impl HeldVersion {
     /// Returns the announcement of this version to the leader.
-    pub(super) fn get_holdings(&self, blocked_files: &BTreeSet<Arc<Path>>) -> Holdings {
+    pub(super) fn get_holdings(&self, blocked_files: &FileAbsences) -> Holdings {
         let list_unserved_groups = |copy: &HeldSegment| {
-            if blocked_files.contains(copy.bound.source.path.as_path()) {
+            if blocked_files.contains_key(copy.bound.source.path.as_path()) {
                 list_groups(&copy.bound.extent)
             } else {
                 copy.list_unserved_groups()

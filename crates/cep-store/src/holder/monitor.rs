@@ -1,8 +1,10 @@
 //! The background search for changed, truncated, missing and repaired files.
 //!
-//! It compares fingerprints, and reads only the segments whose files have changed.
+//! It compares fingerprints, of all files in turn and at once of those that inotify names, and reads
+//! only the segments whose files have changed.
 
 mod runner;
+mod watcher;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use super::segment::{CopyKey, HeldSegment};
 use super::source_file::Fingerprint;
 use super::store::HolderStore;
 use runner::{Job, JobRunner, JobTarget};
+use watcher::Watcher;
 
 /// The fingerprints that one step compares. Each is a request to a shared file system's server.
 const SEGMENTS_PER_STEP: usize = 250;
@@ -34,6 +37,7 @@ pub struct Monitor {
     /// The new fingerprints of the segments that have yet to be hashed.
     changed: Arc<Mutex<BTreeMap<(VersionId, CopyKey), Fingerprint>>>,
     runner: JobRunner,
+    watcher: Watcher,
 }
 
 impl Monitor {
@@ -51,6 +55,7 @@ impl Monitor {
             damage_ages,
             changed: Arc::default(),
             runner: JobRunner::default(),
+            watcher: Watcher::new(SEGMENTS_PER_STEP),
         }
     }
 
@@ -60,8 +65,13 @@ impl Monitor {
         for key in std::mem::take(&mut *self.store.newly_damaged.lock()) {
             self.damage_ages.entry(key).or_default();
         }
+        self.test_untested_groups();
         let damaged = self.advance_damage_ages();
         segments.extend(damaged.keys());
+        segments.extend(
+            self.watcher
+                .take_changed_segments(&self.store, &mut self.runner),
+        );
         self.check_changed_files(segments);
         self.retry_damaged_groups(damaged);
         let store = self.store.clone();
@@ -128,6 +138,19 @@ impl Monitor {
             is_damaged
         });
         ages
+    }
+
+    /// Finds out which groups of the reads that have failed are unreadable.
+    fn test_untested_groups(&mut self) {
+        let jobs = self.damage_ages.keys().filter_map(|&(version, key)| {
+            let (store, segment) = (self.store.clone(), self.store.get_segment(version, key)?);
+            segment.health.lock().untested_groups.bounds()?;
+            self.create_check((version, key), move |segment| {
+                segment.test_groups(|| store.record_health_change(version));
+                None
+            })
+        });
+        self.runner.run_jobs(jobs.collect());
     }
 
     /// Reads all fingerprints first, so that recently changed files share one wait.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
+use cep_layout::RangeSet;
 use parking_lot::Mutex;
 use rustix::fs::Advice;
 use rustix::io::{Errno, ReadWriteFlags};
@@ -55,12 +56,17 @@ impl CallClock {
     }
 }
 
-fn restart_call_clock() {
+pub(super) fn restart_call_clock() {
     CALL_CLOCK.with_borrow(|clock| {
         if let Some(clock) = clock {
             *clock.0.lock() = Instant::now();
         }
     });
+}
+
+/// Returns whether `error` comes from the medium. Each repetition of its read may take many seconds.
+pub(super) fn is_disk_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// A source of positioned reads.
@@ -88,6 +94,8 @@ pub struct OpenFile {
     /// Each of these is cleared by the first call that shows otherwise.
     has_cachestat: AtomicBool,
     has_nowait: AtomicBool,
+    /// Where a prefetch has failed with `EIO`. A read of these fails likewise, without a second wait.
+    failed_positions: Mutex<RangeSet>,
 }
 
 impl OpenFile {
@@ -104,6 +112,7 @@ impl OpenFile {
                 .is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC),
             has_cachestat: AtomicBool::new(true),
             has_nowait: AtomicBool::new(true),
+            failed_positions: Mutex::default(),
             file,
         })
     }
@@ -135,10 +144,14 @@ impl OpenFile {
         let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
         let length = (positions.end - positions.start) as usize;
         buffer.resize(buffer.len().max(length), 0);
-        let result = self.file.read_at(&mut buffer[..length], positions.start);
-        restart_call_clock();
+        let result = self
+            .file
+            .fill_buffer(&mut buffer[..length], positions.start);
+        if result.as_ref().is_err_and(is_disk_error) {
+            self.failed_positions.lock().insert(positions.clone());
+        }
         // Some file systems bypass the page cache, and an overlay uses that of another inode.
-        if result.is_ok_and(|length| length > 0) && self.count_cached_pages(positions) == Some(0) {
+        if result.is_ok() && self.count_cached_pages(positions) == Some(0) {
             self.has_cachestat.store(false, Ordering::Relaxed);
             if !self.has_nowait.load(Ordering::Relaxed) {
                 let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Normal);
@@ -216,10 +229,14 @@ pub(super) struct ModalReader<'a> {
 impl ReadAt for ModalReader<'_> {
     fn fill_buffer(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         let Self { file, mode } = *self;
+        let positions = position..position + buffer.len() as u64;
+        if mode == ReadMode::Blocking && file.failed_positions.lock().overlaps(&positions) {
+            return Err(Errno::IO.into());
+        }
         if file.is_in_memory || mode == ReadMode::Blocking {
             return file.file.fill_buffer(buffer, position);
         }
-        if file.is_cached(position..position + buffer.len() as u64) == Some(false) {
+        if file.is_cached(positions) == Some(false) {
             return Err(ErrorKind::WouldBlock.into());
         }
         match file.read_without_waiting(buffer, position) {

@@ -3,6 +3,7 @@
 mod unsaved_hashes;
 mod verified_source;
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -22,7 +23,7 @@ use super::check::FailedReads;
 use super::file_cache::FileCache;
 use super::fragment::Fragment;
 use super::groups::{get_covering_groups, get_group_bytes};
-use super::open_file::{ModalReader, OpenFile, ReadMode};
+use super::open_file::{ModalReader, OpenFile, ReadMode, is_disk_error};
 use super::progress::ProgressClock;
 use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
@@ -42,6 +43,9 @@ pub(super) struct Health {
     pub is_source_missing: bool,
     /// The groups that are not served.
     pub damaged_groups: RangeSet,
+    /// The groups of reads that have failed with `EIO`. None is served until it has been read alone.
+    #[serde(skip)]
+    pub untested_groups: RangeSet,
 }
 
 /// Why a block cannot be read in a [`ReadMode`].
@@ -135,19 +139,22 @@ impl HeldSegment {
         self.bound.source.packed_extent.is_some()
     }
 
-    /// Returns the groups of the segment that are damaged or absent, or all if its file is missing.
+    /// Returns the groups of the segment that are damaged, untested or absent, or all if its file is missing.
     pub(super) fn list_unserved_groups(&self) -> RangeSet {
         let health = self.health.lock();
         if health.is_source_missing {
             return super::groups::list_groups(&self.bound.extent);
         }
-        health.damaged_groups.union(self.bound.get_absent_groups())
+        let failed_groups = health.damaged_groups.union(&health.untested_groups);
+        failed_groups.union(self.bound.get_absent_groups())
     }
 
     /// Returns whether the file is present and has no known damage.
     pub(super) fn is_intact(&self) -> bool {
         let health = self.health.lock();
-        !health.is_source_missing && health.damaged_groups.is_empty()
+        !health.is_source_missing
+            && health.damaged_groups.is_empty()
+            && health.untested_groups.is_empty()
     }
 
     /// Returns the positions of the stored hashes, which are computed on first use.
@@ -160,7 +167,8 @@ impl HeldSegment {
         Some(self.health.lock().clone()).filter(|health| *health != get_initial_health(&self.bound))
     }
 
-    /// Appends the payload of the leaves of `request` that are in no damaged or absent group.
+    /// Appends the payload of the leaves of `request` that are in no unserved group. After an `EIO`
+    /// for the published bytes, their groups are untested.
     pub(super) fn read_block(
         &self,
         files: &FileCache,
@@ -204,7 +212,9 @@ impl HeldSegment {
             .transpose()?;
         let edge_file = edge_file.as_ref().map(|file| file.with_mode(trees_mode));
         let edges = edge_file.as_ref().zip(edge_source);
+        let has_disk_error = Cell::new(false);
         let mut source = SegmentSource {
+            has_disk_error: &has_disk_error,
             reader: SourceReader::new(&data_reader, &self.bound.source),
             edge_reader: edges.map(|(file, source)| SourceReader::new(file, source)),
             fragment: self.bound.fragment.as_deref(),
@@ -213,16 +223,24 @@ impl HeldSegment {
             unsaved_hashes,
             hash_page: HashPage::default(),
         };
-        if !self.is_pinned() && !data_file.is_original(self.bound.source.fingerprint.inode) {
-            if mode == ReadMode::Nonblocking {
-                return Err(io::ErrorKind::WouldBlock.into());
-            }
-            let mut verified = VerifiedSource::load(source, &self.bound, served)?;
-            block.encode(&mut verified, payload)?;
-        } else {
-            block.encode(&mut source, payload)?;
+        let result =
+            if !self.is_pinned() && !data_file.is_original(self.bound.source.fingerprint.inode) {
+                if mode == ReadMode::Nonblocking {
+                    return Err(io::ErrorKind::WouldBlock.into());
+                }
+                VerifiedSource::load(source, &self.bound, served)
+                    .and_then(|mut verified| block.encode(&mut verified, payload))
+            } else {
+                block.encode(&mut source, payload)
+            };
+        if has_disk_error.get() {
+            let groups: RangeSet = served.iter().map(get_covering_groups).collect();
+            let groups = groups.intersect(&self.bound.list_file_groups());
+            files.close(&self.bound.source.path);
+            let mut health = self.health.lock();
+            health.untested_groups = health.untested_groups.union(&groups);
         }
-        Ok(outcome)
+        result.map(|_| outcome)
     }
 
     /// Describes what a read of `request` needs of the published file.
@@ -260,16 +278,29 @@ impl HeldSegment {
             let runs = runs.map(|run| run.start << GROUP_LEVEL..run.end << GROUP_LEVEL);
             runs.collect::<RangeSet>().intersect(leaves)
         };
-        let damaged = find_leaves(&self.health.lock().damaged_groups);
+        let health = self.health.lock();
+        let (damaged, untested) = (
+            find_leaves(&health.damaged_groups),
+            find_leaves(&health.untested_groups),
+        );
+        drop(health);
         let absent = find_leaves(self.bound.get_absent_groups());
         let reason = match (damaged.is_empty(), absent.is_empty()) {
+            // The reason stands for all unserved leaves, so it is final only if each one is.
+            _ if !untested.is_empty() => Absence::Untested,
             (true, true) => return BlockOutcome::Complete,
             (true, false) => Absence::NotPublished,
             (false, _) => Absence::Damaged,
         };
-        let served = leaves.subtract(&damaged.union(&absent));
+        let served = leaves.subtract(&damaged.union(&absent).union(&untested));
         BlockOutcome::Partial { served, reason }
     }
+}
+
+/// Orders the reasons of several copies for the same leaves. The first stands for all: one that is
+/// not final, or else that of a copy that has published the leaves.
+pub(super) fn rank_reason(reason: Absence) -> impl Ord {
+    (reason.is_final(), reason == Absence::NotPublished)
 }
 
 fn get_initial_health(bound: &BoundSegment) -> Health {
@@ -278,11 +309,14 @@ fn get_initial_health(bound: &BoundSegment) -> Health {
         fingerprint,
         is_source_missing: false,
         damaged_groups: RangeSet::new(),
+        untested_groups: RangeSet::new(),
     }
 }
 
 /// The open files of a segment, as the proof encoder reads them.
 struct SegmentSource<'a> {
+    /// Set once `reader` or `edge_reader` has failed with `EIO`.
+    has_disk_error: &'a Cell<bool>,
     reader: SourceReader<'a>,
     edge_reader: Option<SourceReader<'a>>,
     fragment: Option<&'a Fragment>,
@@ -308,11 +342,12 @@ impl TreeSource for SegmentSource<'_> {
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {
-        match self.fragment {
+        let result = match self.fragment {
             Some(fragment) => {
                 fragment.read_bytes(&mut self.reader, self.edge_reader.as_mut(), offsets, output)
             }
             None => self.reader.read_bytes(offsets, output),
-        }
+        };
+        result.inspect_err(|error| self.has_disk_error.set(is_disk_error(error)))
     }
 }

@@ -1,13 +1,15 @@
 //! A published file on the node's disk: reading its bytes, and noticing that it has changed.
 
+use std::collections::HashMap;
 use std::fs::Metadata;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::{Extent, RangeSet};
+use cep_messages::pull::Absence;
 use serde::{Deserialize, Serialize};
 
 use super::open_file::ReadAt;
@@ -16,6 +18,10 @@ use super::open_file::ReadAt;
 const MAX_READ_GAP_BYTES: u64 = 16 << 10;
 /// The limit of one read that includes gaps. Its buffer stays in the processor's cache.
 const MAX_READ_SPAN_BYTES: u64 = 256 << 10;
+
+/// The files that are not served at all, each as [`Absence::Blocked`], [`Absence::TimedOut`] or
+/// [`Absence::Untested`].
+pub type FileAbsences = HashMap<Arc<Path>, Absence>;
 
 /// Metadata that changes with a file's content. A program can restore `mtime`, but not `ctime`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ use super::marker::Markers;
 use super::open_file::ReadMode;
 use super::parts::has_publications;
 use super::segment::{CacheMiss, CopyKey, HeldSegment};
+use super::source_file::FileAbsences;
 use super::version::HeldVersion;
 use super::volatility::CountedCopies;
 use crate::BlockSource;
@@ -38,7 +39,10 @@ pub struct HolderStore {
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
     /// The versions with publications that are not bound yet.
     pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
-    blocked_files: Mutex<BTreeSet<Arc<Path>>>,
+    /// The files that are not served because their reads block, or may block.
+    pub(super) blocked_files: Mutex<Arc<FileAbsences>>,
+    /// The versions whose absences may have changed since they were last listed.
+    pub(super) unlisted: Mutex<BTreeSet<VersionId>>,
     /// The versions whose holdings have changed since they were last taken, or saved.
     unannounced: Mutex<BTreeSet<VersionId>>,
     pub(super) unsaved: Mutex<BTreeSet<VersionId>>,
@@ -79,6 +83,7 @@ impl HolderStore {
             versions: RwLock::new(versions),
             unbound_versions: Mutex::new(unbound_versions),
             blocked_files: Mutex::default(),
+            unlisted: Mutex::default(),
             unannounced: Mutex::default(),
             unsaved: Mutex::default(),
             failed_saves: Mutex::default(),
@@ -102,6 +107,7 @@ impl HolderStore {
     /// Makes the next [`Self::take_announcements`] include `version`, or every version.
     pub fn request_announcement(&self, version: Option<VersionId>) {
         let versions = version.map_or_else(|| self.list_held_versions(), |version| vec![version]);
+        self.unlisted.lock().extend(&versions);
         self.unannounced.lock().extend(versions);
     }
 
@@ -130,14 +136,18 @@ impl HolderStore {
         }
     }
 
-    /// Announces the segments in the files at `paths` as unserved, until the next call.
-    pub fn set_blocked_files(&self, paths: BTreeSet<Arc<Path>>) {
-        let mut blocked_files = self.blocked_files.lock();
-        if *blocked_files != paths {
-            *blocked_files = paths;
-            drop(blocked_files);
+    /// Announces and lists the segments in `files` as unserved, until the next call.
+    pub fn set_blocked_files(&self, files: FileAbsences) {
+        let files = Arc::new(files);
+        let previous = std::mem::replace(&mut *self.blocked_files.lock(), files.clone());
+        if previous != files {
             self.request_announcement(None);
         }
+    }
+
+    /// Returns why the file at `path` is not served, if its reads block or may block. Does no I/O.
+    pub fn get_file_absence(&self, path: &Path) -> Option<Absence> {
+        self.blocked_files.lock().get(path).copied()
     }
 
     /// Returns the sealed identity under which the node serves `version`, if it does.
@@ -186,8 +196,8 @@ impl HolderStore {
             None => self.versions.write().remove(&id),
         };
         drop(previous);
-        self.files.close_all();
         self.request_announcement(Some(id));
+        self.files.close_all();
     }
 
     pub(super) fn check_segment(
@@ -198,14 +208,39 @@ impl HolderStore {
     ) {
         if segment.check(&self.files, scope) {
             self.examine_file(version, segment, &mut DurabilityCache::default());
-            self.request_announcement(Some(version));
-            self.unsaved.lock().insert(version);
+            self.record_health_change(version);
         }
         if !segment.is_intact() {
             self.newly_damaged
                 .lock()
                 .insert((version, segment.get_key()));
         }
+    }
+
+    pub(super) fn record_health_change(&self, version: VersionId) {
+        self.request_announcement(Some(version));
+        self.unsaved.lock().insert(version);
+    }
+
+    /// Passes the copies in which a failed read has left groups of `block` untested to the monitor.
+    /// Returns whether there are any.
+    fn record_untested_groups(&self, version: VersionId, block: &BlockRequest) -> bool {
+        let (held, mut has_untested) = (self.get_version(version), false);
+        let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
+        for copy in held.iter().flat_map(|held| held.iter_copies(block.segment)) {
+            if !copy
+                .health
+                .lock()
+                .untested_groups
+                .intersect(&groups)
+                .is_empty()
+            {
+                self.newly_damaged.lock().insert((version, copy.get_key()));
+                self.request_announcement(Some(version));
+                has_untested = true;
+            }
+        }
+        has_untested
     }
 
     /// Durably records what the checks have found. The next call repeats a failed write.
@@ -290,6 +325,9 @@ impl HolderStore {
             Ok(outcome) => Ok(outcome),
             Err(_) if mode == ReadMode::Nonblocking => Err(CacheMiss::MayBlock),
             Err(error) => {
+                if error.kind() != ErrorKind::WouldBlock {
+                    self.record_untested_groups(version, block);
+                }
                 if mode == ReadMode::Cached
                     && error.kind() == ErrorKind::WouldBlock
                     && let Ok(uncached) = copy.locate_block(&self.files, block)
@@ -303,7 +341,7 @@ impl HolderStore {
 
     /// Returns the newest copy that serves the most of `block`, or why there is none. A copy in a
     /// blocked file is chosen only if no other serves any of it.
-    fn find_best_copy(
+    pub(super) fn find_best_copy(
         &self,
         version: VersionId,
         block: &BlockRequest,
@@ -312,7 +350,13 @@ impl HolderStore {
         let get_rank = |copy: &HeldSegment| {
             let outcome = copy.select_intact_leaves(&block.leaves);
             let served_count = outcome.get_served(block).count();
-            (served_count > 0 && !self.is_blocked(copy), served_count)
+            let may_recover =
+                matches!(outcome, BlockOutcome::Partial { reason, .. } if !reason.is_final());
+            (
+                served_count > 0 && !self.is_blocked(copy),
+                served_count,
+                may_recover,
+            )
         };
         let version = self.get_version(version).ok_or(reason)?;
         let copies = version.iter_copies(block.segment);
@@ -347,8 +391,7 @@ impl HolderStore {
     }
 
     fn is_blocked(&self, copy: &HeldSegment) -> bool {
-        let path = copy.bound.source.path.as_path();
-        self.blocked_files.lock().contains(path)
+        self.get_file_absence(&copy.bound.source.path).is_some()
     }
 
     fn read_best_copy(
@@ -378,12 +421,17 @@ impl BlockSource for HolderStore {
     ) -> BlockOutcome {
         let result = self.read_best_copy(version, block, payload).or_else(|_| {
             // The check retires the unreadable groups, so that the others can be served.
-            self.check_block(version, block);
+            if !self.record_untested_groups(version, block) {
+                self.check_block(version, block);
+            }
             self.read_best_copy(version, block, payload)
         });
         result.unwrap_or_else(|error| {
             tracing::warn!("{error}");
-            BlockOutcome::absent(Absence::Damaged)
+            BlockOutcome::absent(match self.record_untested_groups(version, block) {
+                true => Absence::Untested,
+                false => Absence::Damaged,
+            })
         })
     }
 

@@ -237,38 +237,6 @@ fn second_store_cannot_open_the_directory() {
 }
 
 #[test]
-fn holder_finds_a_changed_byte_itself_and_lists_exactly_its_group() {
-    use cep_messages::pull::Absence;
-
-    let (fixture, _) = Fixture::create_sealed();
-    let (store, no_files) = (&fixture.store, Default::default());
-    let request = BlockRequest {
-        segment: 0,
-        leaves: (0..640).into(),
-        anchors: Anchors::root(),
-    };
-    assert!(!store.has_invalid_proof(VERSION, &request));
-    let blocked = store.list_absences(VERSION, &[fixture.path.as_path().into()].into());
-    assert_eq!(blocked.segments[&Absence::Blocked], (0..1).into());
-
-    flip_byte(&fixture.path, 7 * GROUP_BYTES + 1);
-    assert!(store.has_invalid_proof(VERSION, &request));
-    store.check_block(VERSION, &request);
-
-    assert!(!store.has_invalid_proof(VERSION, &request));
-    let absences = store.list_absences(VERSION, &no_files);
-    assert_eq!(absences.leaves, [(0, Absence::Damaged, (448..512).into())]);
-    assert_eq!(
-        absences.segments,
-        [(Absence::NotHeld, (1..1 << 32).into())].into()
-    );
-
-    fs::remove_file(&fixture.path).unwrap();
-    store.check_block(VERSION, &request);
-    assert!(store.list_absences(VERSION, &no_files).segments[&Absence::NotHeld].contains(0));
-}
-
-#[test]
 fn no_byte_of_a_link_target_is_sent_unless_it_has_the_sealed_content() {
     for create_link in [
         std::os::unix::fs::symlink::<PathBuf, PathBuf>,

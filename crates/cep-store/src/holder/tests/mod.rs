@@ -1,6 +1,7 @@
 //! Tests of a holder's files. The fixture plays the leader for a version with the single file `a`,
 //! and checks every block as a receiver does, against roots computed directly from the content.
 
+mod absences;
 mod copies;
 mod damage;
 mod fragments;
@@ -8,6 +9,7 @@ mod orphans;
 mod publication;
 mod publication_model;
 mod requests;
+mod watches;
 
 use std::fs::{self, File};
 use std::num::NonZeroUsize;

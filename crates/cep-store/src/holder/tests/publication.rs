@@ -243,7 +243,7 @@ fn replica_in_another_file_leaves_the_original_served() {
     };
     fixture
         .store
-        .set_blocked_files([replica_path.as_path().into()].into());
+        .set_blocked_files([(replica_path.as_path().into(), Absence::Blocked)].into());
     assert_eq!(
         *fixture.store.get_block_path(VERSION, &block).unwrap(),
         *fixture.path

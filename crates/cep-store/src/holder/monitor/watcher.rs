@@ -1,0 +1,274 @@
+//! Learns from inotify which files on local file systems may have changed.
+//!
+//! It watches the directory of each file, and the ancestors of that for moves. The monitor's poll
+//! finds the rest: changes on shared file systems, through another hard link, or without a watch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cep_layout::VersionId;
+use parking_lot::Mutex;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+use super::runner::{Job, JobRunner, JobTarget};
+use crate::holder::segment::{CopyKey, HeldSegment};
+use crate::holder::store::HolderStore;
+use crate::holder::version::HeldVersion;
+
+/// The limit of the local segments that one step returns. Their `stat` needs no server.
+const MAX_SEGMENTS_PER_STEP: usize = 5_000;
+/// The limit of the directories that one step starts to watch.
+const MAX_DIRECTORIES_PER_STEP: usize = 1_000;
+/// The limit of the watches. All programs of a user share `fs.inotify.max_user_watches`.
+const MAX_WATCH_COUNT: usize = 16_384;
+/// A directory that could not be watched, such as a missing one, is tried again after this many steps.
+const RETRY_STEP_COUNT: u64 = 20;
+/// The `f_type` of ext4, XFS, Btrfs, ZFS, F2FS, bcachefs, overlayfs, tmpfs and ramfs.
+const LOCAL_FILE_SYSTEM_TYPES: [u32; 9] = [
+    0xef53,
+    0x5846_5342,
+    0x9123_683e,
+    0x2fc1_2fc1,
+    0xf2f5_2010,
+    0xca45_1a4e,
+    0x794c_7630,
+    0x0102_1994,
+    0x8584_58f6,
+];
+const DIRECTORY_EVENTS: WatchFlags = WatchFlags::MOVE_SELF.union(WatchFlags::DELETE_SELF);
+const FILE_EVENTS: WatchFlags = WatchFlags::MODIFY
+    .union(WatchFlags::ATTRIB)
+    .union(WatchFlags::CREATE)
+    .union(WatchFlags::DELETE)
+    .union(WatchFlags::MOVE);
+
+type SegmentKey = (VersionId, CopyKey);
+
+pub(super) struct Watcher {
+    /// A store with at most this many segments needs no watches, since the poll visits all at once.
+    polled_count: usize,
+    watches: Option<Watches>,
+    /// The segments that events have named, and that no step has returned yet.
+    changed: BTreeSet<SegmentKey>,
+    step_count: u64,
+}
+
+/// One inotify instance. It is replaced when any of its watches may be outdated.
+struct Watches {
+    shared: Arc<SharedWatches>,
+    /// Each version with its copies in the order of their paths' bytes.
+    versions: BTreeMap<VersionId, (Arc<HeldVersion>, Vec<Arc<HeldSegment>>)>,
+    /// The directories that the next steps start to watch.
+    queued_directories: BTreeSet<PathBuf>,
+}
+
+/// What the jobs that add watches use.
+struct SharedWatches {
+    inotify: OwnedFd,
+    /// The paths of each watch. A bind mount gives a directory several.
+    paths: Mutex<BTreeMap<i32, BTreeSet<PathBuf>>>,
+    /// The segments that have no watch yet, by directory.
+    unwatched: Mutex<BTreeMap<PathBuf, Vec<SegmentKey>>>,
+    /// The segments that may have changed before their watch was added.
+    unchecked: Mutex<Vec<SegmentKey>>,
+}
+
+impl Watcher {
+    pub(super) fn new(polled_count: usize) -> Self {
+        Self {
+            polled_count,
+            watches: None,
+            changed: BTreeSet::new(),
+            step_count: 0,
+        }
+    }
+
+    /// Watches the new files of `store`, and returns the next segments whose files may have changed.
+    pub(super) fn take_changed_segments(
+        &mut self,
+        store: &HolderStore,
+        runner: &mut JobRunner,
+    ) -> Vec<SegmentKey> {
+        let ids = store.list_held_versions();
+        let versions = Vec::from_iter(ids.iter().filter_map(|&id| store.get_version(id)));
+        self.watches.take_if(|watches| {
+            !watches.read_events(&mut self.changed)
+                || watches
+                    .versions
+                    .keys()
+                    .any(|id| ids.binary_search(id).is_err())
+        });
+        let segment_count: usize = versions.iter().map(|held| held.segments.len()).sum();
+        if self.watches.is_none() && segment_count > self.polled_count {
+            self.watches = Watches::create();
+        }
+        let changed = std::iter::from_fn(|| self.changed.pop_first());
+        let mut segments = Vec::from_iter(changed.take(MAX_SEGMENTS_PER_STEP));
+        self.step_count += 1;
+        if let Some(watches) = &mut self.watches {
+            versions
+                .into_iter()
+                .for_each(|held| watches.add_version(held));
+            if self.step_count.is_multiple_of(RETRY_STEP_COUNT)
+                && watches.queued_directories.is_empty()
+            {
+                watches
+                    .queued_directories
+                    .extend(watches.shared.unwatched.lock().keys().cloned());
+            }
+            watches.watch_directories(runner);
+            let mut unchecked = watches.shared.unchecked.lock();
+            let start = unchecked
+                .len()
+                .saturating_sub(MAX_SEGMENTS_PER_STEP - segments.len());
+            segments.extend(unchecked.drain(start..));
+        }
+        segments
+    }
+}
+
+impl Watches {
+    fn create() -> Option<Self> {
+        let shared = SharedWatches {
+            inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?,
+            paths: Mutex::default(),
+            unwatched: Mutex::default(),
+            unchecked: Mutex::default(),
+        };
+        Some(Self {
+            shared: Arc::new(shared),
+            versions: BTreeMap::new(),
+            queued_directories: BTreeSet::new(),
+        })
+    }
+
+    /// Adds the segments that the queued events concern to `changed`. Returns false if events were
+    /// lost, or if a watched directory is no longer at its path.
+    fn read_events(&self, changed: &mut BTreeSet<SegmentKey>) -> bool {
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut reader = inotify::Reader::new(&self.shared.inotify, &mut buffer);
+        let (mut paths, mut is_current) = (BTreeSet::new(), true);
+        // The limit ends the loop while a program writes faster than it reads.
+        for _ in 0..MAX_SEGMENTS_PER_STEP {
+            let Ok(event) = reader.next() else {
+                break;
+            };
+            is_current &= !event
+                .events()
+                .intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::IGNORED | ReadFlags::MOVE_SELF);
+            let name = event
+                .file_name()
+                .map(|name| OsStr::from_bytes(name.to_bytes()));
+            for directory in self
+                .shared
+                .paths
+                .lock()
+                .get(&event.wd())
+                .into_iter()
+                .flatten()
+            {
+                paths.insert(name.map_or_else(|| directory.clone(), |name| directory.join(name)));
+            }
+        }
+        for path in paths {
+            for (&version, (_, copies)) in &self.versions {
+                changed.extend(find_copies_within(copies, &path).map(|key| (version, key)));
+            }
+        }
+        is_current
+    }
+
+    /// Queues the directories of those copies of `held` that are new.
+    fn add_version(&mut self, held: Arc<HeldVersion>) {
+        let id = held.info.id;
+        let previous = self.versions.get(&id).map(|(previous, _)| previous);
+        if previous.is_some_and(|previous| Arc::ptr_eq(previous, &held)) {
+            return;
+        }
+        let mut unwatched = self.shared.unwatched.lock();
+        for (key, copy) in &held.segments {
+            if previous.is_none_or(|previous| !previous.segments.contains_key(key))
+                && let Some(directory) = copy.bound.source.path.parent()
+            {
+                unwatched
+                    .entry(directory.into())
+                    .or_default()
+                    .push((id, *key));
+                self.queued_directories.insert(directory.into());
+            }
+        }
+        let mut copies = Vec::from_iter(held.segments.values().cloned());
+        copies.sort_by(|left, right| get_path_bytes(left).cmp(get_path_bytes(right)));
+        self.versions.insert(id, (held, copies));
+    }
+
+    /// Starts to watch the next queued directories. The lookup of any path can block.
+    fn watch_directories(&mut self, runner: &mut JobRunner) {
+        let directories = std::iter::from_fn(|| self.queued_directories.pop_first());
+        let jobs = directories
+            .take(MAX_DIRECTORIES_PER_STEP)
+            .filter_map(|path| {
+                let &(version, _) = self.shared.unwatched.lock().get(&path)?.first()?;
+                let (shared, directory) = (self.shared.clone(), path.clone());
+                let target = JobTarget {
+                    version: Some(version),
+                    path,
+                };
+                Some::<Job>((target, Box::new(move || shared.watch_directory(&directory))))
+            });
+        runner.run_jobs(jobs.collect());
+    }
+}
+
+impl SharedWatches {
+    /// Removes `directory` from `unwatched`, unless a later attempt to watch it may succeed.
+    fn watch_directory(&self, directory: &Path) {
+        let Ok(status) = rustix::fs::statfs(directory) else {
+            return;
+        };
+        let needs_watch = LOCAL_FILE_SYSTEM_TYPES.contains(&(status.f_type as u32))
+            && self.paths.lock().len() < MAX_WATCH_COUNT;
+        if needs_watch && !self.add_watch(directory, FILE_EVENTS) {
+            return;
+        }
+        let segments = self.unwatched.lock().remove(directory);
+        if needs_watch {
+            for ancestor in directory.ancestors() {
+                self.add_watch(ancestor, DIRECTORY_EVENTS);
+            }
+            self.unchecked.lock().extend(segments.into_iter().flatten());
+        }
+    }
+
+    fn add_watch(&self, directory: &Path, events: WatchFlags) -> bool {
+        let watch = inotify::add_watch(&self.inotify, directory, events | WatchFlags::MASK_ADD);
+        let record_path = |id| {
+            self.paths
+                .lock()
+                .entry(id)
+                .or_default()
+                .insert(directory.into())
+        };
+        watch.map(record_path).is_ok()
+    }
+}
+
+fn get_path_bytes(copy: &HeldSegment) -> &[u8] {
+    copy.bound.source.path.as_os_str().as_bytes()
+}
+
+/// Iterates over those of the sorted `copies` whose file is at `path` or below it.
+fn find_copies_within(copies: &[Arc<HeldSegment>], path: &Path) -> impl Iterator<Item = CopyKey> {
+    let prefix = path.as_os_str().as_bytes();
+    let start = copies.partition_point(|copy| get_path_bytes(copy) < prefix);
+    copies[start..]
+        .iter()
+        .take_while(move |copy| get_path_bytes(copy).starts_with(prefix))
+        .filter(move |copy| copy.bound.source.path.starts_with(path))
+        .map(|copy| copy.get_key())
+}

@@ -1,0 +1,92 @@
+//! Changes that inotify finds before the poll would.
+
+use super::*;
+
+const FILE_COUNT: u64 = 2_000;
+
+/// Returns a node with [`FILE_COUNT`] files of one byte in `outer/inner`, which the poll visits in eight
+/// steps, and a monitor that has run one step.
+fn watch_files() -> (Fixture, Monitor, PathBuf) {
+    let mut fixture = Fixture::new();
+    let directory = fixture.directory.path().join("outer/inner");
+    fs::create_dir_all(&directory).unwrap();
+    let (mut builder, extent) = (ManifestBuilder::new(), Extent::from(0..1));
+    let root = Row::from_bytes(&(0..1).into(), &[7])
+        .fold_to(MAX_LEVEL)
+        .hashes()[0];
+    for name in (0..FILE_COUNT).map(|index| format!("{index:04}")) {
+        fs::write(directory.join(&name), [7]).unwrap();
+        builder
+            .add_file(&name, 1, [(extent.clone(), root)])
+            .unwrap();
+    }
+    let source = PublicationSource {
+        path: directory.clone(),
+        ..Default::default()
+    };
+    fixture.publish(&source).unwrap();
+    let (manifest, ids) = (builder.finish(), 0..FILE_COUNT as u32);
+    let sealed = Sealed {
+        version: manifest.get_version_info(VERSION, "ocean@v1".parse().unwrap()),
+        files: ids.clone().map(|id| manifest.get_file_record(id)).collect(),
+        segments: ids
+            .map(|id| manifest.get_segment_record(id, &Placement::default()))
+            .collect(),
+    };
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    let mut monitor = Monitor::new(fixture.store.clone());
+    monitor.run_step();
+    (fixture, monitor, directory)
+}
+
+fn list_segments(fixture: &Fixture, reason: Absence) -> RangeSet {
+    let mut absences = AbsenceList::new(fixture.store.clone(), 0).list_absences(VERSION);
+    absences
+        .segments
+        .remove(&reason)
+        .unwrap_or_default()
+        .clip(0..FILE_COUNT)
+}
+
+#[test]
+fn next_step_finds_a_deleted_and_a_truncated_file() {
+    let (fixture, mut monitor, directory) = watch_files();
+    fs::remove_file(directory.join("1998")).unwrap();
+    File::create(directory.join("1999")).unwrap();
+
+    monitor.run_step();
+
+    assert_eq!(
+        list_segments(&fixture, Absence::NotHeld),
+        (1998..1999).into()
+    );
+    assert_eq!(
+        list_segments(&fixture, Absence::Damaged),
+        (1999..2000).into()
+    );
+}
+
+#[test]
+fn move_of_an_ancestor_is_found_and_the_new_directory_is_watched() {
+    let (fixture, mut monitor, directory) = watch_files();
+    let (ancestor, moved) = (
+        directory.parent().unwrap(),
+        fixture.directory.path().join("moved"),
+    );
+    fs::rename(ancestor, &moved).unwrap();
+    monitor.run_step();
+    assert_eq!(
+        list_segments(&fixture, Absence::NotHeld),
+        (0..FILE_COUNT).into()
+    );
+
+    fs::rename(&moved, ancestor).unwrap();
+    (0..24).for_each(|_| monitor.run_step());
+    fs::remove_file(directory.join("1999")).unwrap();
+    monitor.run_step();
+
+    assert_eq!(
+        list_segments(&fixture, Absence::NotHeld),
+        (1999..2000).into()
+    );
+}
