@@ -275,6 +275,15 @@ impl Calls {
             .max()
     }
 
+    /// Returns whether a call on `path`, or any call of `lane`, is blocked.
+    pub fn has_blocked_call(&self, path: &Path, lane: &Arc<Lane>) -> bool {
+        let (mut table, now) = (self.0.lock(), Instant::now());
+        table.calls.values_mut().any(|call| {
+            (Arc::ptr_eq(&call.lane, lane) || call.path.as_os_str() == path.as_os_str())
+                && call.is_blocked(now)
+        })
+    }
+
     /// Returns the files that are untested, or that their own calls keep from being served.
     pub fn list_blocked_files(&self) -> FileAbsences {
         let (table, now) = (&mut *self.0.lock(), Instant::now());
@@ -354,6 +363,16 @@ impl Calls {
             && has_many_blocked_files
             && (lane.slots.available_permits() == 0 && !has_free_threads
                 || now >= started_at + BLOCKED_READ_THRESHOLD)
+    }
+}
+
+#[cfg(test)]
+impl Calls {
+    /// Registers a call that has been seen to be blocked.
+    pub fn register_blocked_call(&self, path: &Arc<Path>) -> CallGuard {
+        let guard = self.register_call(&Arc::default(), path, None);
+        self.0.lock().calls.get_mut(&guard.id).unwrap().waiting_at += BLOCKED_READ_THRESHOLD;
+        guard
     }
 }
 

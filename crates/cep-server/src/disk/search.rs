@@ -7,20 +7,25 @@
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use cep_messages::pull::BLOCKED_READ_THRESHOLD;
 use cep_session::run_blocking;
 use cep_store::holder::FileSample;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::calls::{Calls, Lane};
+use super::calls::{Calls, Lane, STALL_THRESHOLD};
 
 const BRANCHING_FACTOR: usize = 16;
 /// A round ends when none of its reads has returned for this long. It is also the pause between searches.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause after a round of which no read has returned. A disk that only spins up or resets would
+/// have to serve each further read afterwards.
+const STALL_PAUSE: Duration = Duration::from_secs(2);
 
 /// The searches of one file system of a version, of which one runs at a time.
 #[derive(Default)]
@@ -52,10 +57,10 @@ impl Search {
         let (search, calls) = (self.clone(), calls.clone());
         tokio::spawn(async move {
             while let Some(origin) = search.take_origin() {
-                let list_files = list_files.clone();
-                let files = run_blocking(move || order_files(list_files(), &origin)).await;
+                let (list_files, start) = (list_files.clone(), origin.clone());
+                let files = run_blocking(move || order_files(list_files(), &start)).await;
                 search
-                    .read_files(&calls, files, FileSample::read_uncached)
+                    .read_files(&calls, &origin, files, FileSample::read_uncached)
                     .await;
                 sleep(ROUND_TIMEOUT).await;
             }
@@ -68,42 +73,78 @@ impl Search {
         state.next_origin.take()
     }
 
-    /// Once no thread is left, the remaining `files` are untested until their own `read_file` returns,
-    /// or a round finds no blocked file.
+    /// Runs `read_file` on the first of `files`, in rounds, until a round finds no blocked file.
+    ///
+    /// If no read of a round returns, or no thread is left, the whole file system may be blocked. The
+    /// remaining files are then untested until their own reads return or block, or the search ends.
     async fn read_files(
         &self,
         calls: &Calls,
+        origin: &Path,
         mut files: VecDeque<FileSample>,
         read_file: impl Fn(&FileSample) + Clone + Send + 'static,
     ) {
+        let is_blocked = || calls.has_blocked_call(origin, &self.lane);
         let (mut round_size, mut untested_paths) = (BRANCHING_FACTOR, Vec::new());
-        while round_size > 0 && !files.is_empty() {
+        while round_size > 0 && !files.is_empty() && is_blocked() {
             let thread_count = calls.count_free_threads(&self.lane);
-            if thread_count < BRANCHING_FACTOR {
+            let has_threads = thread_count >= BRANCHING_FACTOR;
+            let mut round: FuturesUnordered<_> = std::iter::from_fn(|| files.pop_front())
+                .filter(|file| !calls.is_stalled(&file.path))
+                .take(if has_threads {
+                    round_size.min(thread_count)
+                } else {
+                    0
+                })
+                .map(|file| self.start_read(calls, file, read_file.clone()))
+                .collect();
+            let started_count = round.len();
+            while let Ok(Some(_)) = timeout(ROUND_TIMEOUT, round.next()).await {}
+            if round.len() == started_count && !files.is_empty() && is_blocked() {
                 if untested_paths.is_empty() {
                     untested_paths.extend(files.iter().map(|file| file.path.clone()));
                     calls.set_untested(&untested_paths, true);
                 }
-                round_size = BRANCHING_FACTOR;
-                sleep(ROUND_TIMEOUT).await;
-                continue;
+                wait_while(is_blocked, STALL_PAUSE).await;
             }
-            let mut round: FuturesUnordered<_> = std::iter::from_fn(|| files.pop_front())
-                .filter(|file| !calls.is_stalled(&file.path))
-                .take(round_size.min(thread_count))
-                .map(|file| {
-                    let call = calls.register_call(&self.lane, &file.path, None);
-                    let (calls, read_file) = (calls.clone(), read_file.clone());
-                    tokio::task::spawn_blocking(move || {
-                        call.observe_reads(|| read_file(&file));
-                        calls.set_untested([&file.path], false);
-                    })
-                })
-                .collect();
-            while let Ok(Some(_)) = timeout(ROUND_TIMEOUT, round.next()).await {}
-            round_size = BRANCHING_FACTOR * round.len();
+            round_size = BRANCHING_FACTOR
+                * if has_threads {
+                    round.iter().filter(|read| !read.is_finished()).count()
+                } else {
+                    1
+                };
         }
+        calls.set_untested(files.iter().map(|file| &file.path), false);
+        // A gap between `Untested` and `Blocked` would look like a recovery.
+        wait_while(
+            || !untested_paths.is_empty() && is_blocked(),
+            BLOCKED_READ_THRESHOLD,
+        )
+        .await;
         calls.set_untested(&untested_paths, false);
+    }
+
+    fn start_read(
+        &self,
+        calls: &Calls,
+        file: FileSample,
+        read_file: impl FnOnce(&FileSample) + Send + 'static,
+    ) -> JoinHandle<()> {
+        let (call, calls) = (
+            calls.register_call(&self.lane, &file.path, None),
+            calls.clone(),
+        );
+        tokio::task::spawn_blocking(move || {
+            call.observe_reads(|| read_file(&file));
+            calls.set_untested([&file.path], false);
+        })
+    }
+}
+
+async fn wait_while(predicate: impl Fn() -> bool, max_duration: Duration) {
+    let started_at = Instant::now();
+    while predicate() && started_at.elapsed() < max_duration {
+        sleep(STALL_THRESHOLD).await;
     }
 }
 
@@ -136,15 +177,33 @@ mod tests {
 
     use super::*;
 
-    /// Searches `file_count` files, starting at the first. Returns how many reads have started, and
-    /// how many of them have blocked.
+    /// What a search has done.
+    #[derive(Debug, PartialEq, Eq)]
+    struct Counts {
+        read_count: usize,
+        blocked_count: usize,
+        /// The most healthy files that were listed at one time.
+        listed_count: usize,
+    }
+
+    /// Searches `file_count` files beside one that stays blocked for `origin_duration`.
     #[expect(clippy::await_holding_lock, reason = "the lock blocks the reads")]
-    async fn count_reads(file_count: u64, is_blocked: fn(u64) -> bool) -> [usize; 2] {
-        let create_file = |position: u64| FileSample {
-            path: Path::new(&position.to_string()).into(),
+    async fn run_search(
+        file_count: u64,
+        is_blocked: fn(u64) -> bool,
+        origin_duration: Duration,
+    ) -> Counts {
+        let get_path = |position: u64| Arc::from(Path::new(&position.to_string()));
+        let files = (0..file_count).map(|position| FileSample {
+            path: get_path(position),
             position,
-        };
-        let files = order_files((0..file_count).map(create_file).collect(), Path::new("0"));
+        });
+        let (calls, origin) = (Calls::new(Duration::MAX), get_path(file_count));
+        let origin_call = calls.register_blocked_call(&origin);
+        tokio::spawn(async move {
+            sleep(origin_duration).await;
+            drop(origin_call);
+        });
         let (gate, counts) = (
             Arc::new(RwLock::new(())),
             Arc::new([0, 0].map(AtomicUsize::new)),
@@ -158,31 +217,59 @@ mod tests {
                 drop(shared_gate.read());
             }
         };
-        let calls = Calls::new(Duration::MAX);
-        Search::default().read_files(&calls, files, read_file).await;
-        assert!(
-            calls
-                .list_blocked_files()
-                .values()
-                .all(|&reason| reason == cep_messages::pull::Absence::Blocked)
-        );
-        [0, 1].map(|index| counts[index].load(Ordering::Relaxed))
+        let count_listed = || {
+            let files = calls.list_blocked_files().into_keys();
+            let positions = files.map(|path| path.to_string_lossy().parse::<u64>().unwrap());
+            positions
+                .filter(|&position| position < file_count && !is_blocked(position))
+                .count()
+        };
+        let (search, mut listed_count) = (Search::default(), 0);
+        let files = order_files(files.collect(), &origin);
+        let mut search = std::pin::pin!(search.read_files(&calls, &origin, files, read_file));
+        while timeout(STALL_THRESHOLD, &mut search).await.is_err() {
+            listed_count = listed_count.max(count_listed());
+        }
+        assert_eq!(count_listed(), 0);
+        let [read_count, blocked_count] = [0, 1].map(|index| counts[index].load(Ordering::Relaxed));
+        Counts {
+            read_count,
+            blocked_count,
+            listed_count,
+        }
     }
 
     #[tokio::test]
     async fn search_of_a_healthy_file_system_ends_after_one_round() {
-        assert_eq!(count_reads(60_000, |_| false).await, [BRANCHING_FACTOR, 0]);
+        let expected = Counts {
+            read_count: BRANCHING_FACTOR,
+            blocked_count: 0,
+            listed_count: 0,
+        };
+        assert_eq!(run_search(60_000, |_| false, Duration::MAX).await, expected);
     }
 
     #[tokio::test]
-    async fn search_finds_all_files_of_a_mostly_blocked_file_system() {
-        assert_eq!(count_reads(110, |index| index % 11 != 0).await, [110, 100]);
+    async fn files_of_a_blocked_file_system_are_untested_until_their_own_reads_return() {
+        let expected = Counts {
+            read_count: 110,
+            blocked_count: 107,
+            listed_count: 3,
+        };
+        let is_blocked = |position| ![99, 101, 103].contains(&position);
+        assert_eq!(run_search(110, is_blocked, Duration::MAX).await, expected);
+    }
+
+    #[tokio::test]
+    async fn search_ends_when_its_origin_recovers() {
+        let counts = run_search(60_000, |_| true, ROUND_TIMEOUT / 2).await;
+        assert_eq!(counts.read_count, BRANCHING_FACTOR);
     }
 
     #[tokio::test]
     async fn search_finds_the_blocked_successors_of_its_origin_without_reading_all_files() {
-        let [read_count, blocked_count] = count_reads(60_000, |index| index < 50).await;
-        assert_eq!(blocked_count, 50);
-        assert!(read_count < 1_000, "{read_count} reads");
+        let counts = run_search(60_000, |position| position < 50, Duration::MAX).await;
+        assert_eq!((counts.blocked_count, counts.listed_count), (50, 0));
+        assert!(counts.read_count < 1_000, "{counts:?}");
     }
 }

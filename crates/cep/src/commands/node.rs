@@ -25,7 +25,8 @@ pub struct Arguments {
     /// The node's name in `cep status` [default: HOST:DIRECTORY]
     #[arg(long)]
     name: Option<String>,
-    /// Fail a publication or a seal when its disk operations make no progress for this long
+    /// Count a file as lost while one read of it has lasted this long, and fail a publication or a
+    /// seal whose disk operations make no progress for this long
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_duration)]
     disk_timeout: Duration,
     /// Count copies in memory, such as on tmpfs, as if a reboot kept them
