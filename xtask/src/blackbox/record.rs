@@ -182,6 +182,9 @@ pub struct Line {
     pub nodes: Option<Vec<String>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unavailable: Vec<UnavailableRange>,
+    /// Whether the loss in an `unavailable` event is a fact.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub confirmed: Option<bool>,
 }
 
 /// An entry of the `unavailable` list.
@@ -221,7 +224,7 @@ pub struct Fault {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Effect {
-    /// The host is dead, isolated or unable to read its disk.
+    /// The host is dead or isolated, or has lost its disk.
     Down,
     /// The host's process is stopped.
     Paused,
@@ -234,6 +237,8 @@ pub enum Effect {
     },
     /// The holder's reads of this version's files block.
     FileBlocked { version: String },
+    /// The holder's reads of all published files block.
+    DiskBlocked,
     /// The holder is live but slow.
     Slow,
     /// The host's process is short of CPU time, or its link is congested.

@@ -267,6 +267,11 @@ impl<'a> Cluster<'a> {
         self.disrupt_service(holder, "holder", Disruption::Kill, || Ok(()))
     }
 
+    /// Returns whether the files of `service` are on tmpfs.
+    pub fn is_volatile(&self, service: &Service) -> bool {
+        self.disks.contains_key(&service.host.name)
+    }
+
     /// Returns the network of an episode that needs namespaces.
     pub fn get_network(&self) -> anyhow::Result<&Network> {
         self.network.as_ref().context("there are no namespaces")
@@ -346,7 +351,7 @@ impl<'a> Cluster<'a> {
     ) -> Option<&'s Service> {
         services
             .iter()
-            .filter(|service| self.disks.contains_key(&service.host.name))
+            .filter(|service| self.is_volatile(service))
             .choose(rng)
     }
 

@@ -71,6 +71,10 @@ pub fn block_one_file(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()>
                     jobs.start(split_into_jobs(cluster, healthy, 1));
                 }
                 jobs.wait(5.0..10.0);
+                if jobs.rng.random_bool(0.3) {
+                    // The loss becomes final after the holder's disk timeout.
+                    jobs.wait(58.0..62.0);
+                }
                 Ok(())
             })
         })

@@ -253,9 +253,9 @@ fn block_disk(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
             paths.push(entry?.path());
         }
     }
-    let _fault = cluster.begin_fault("holder_blocked_disk", &holder.host, Effect::Down);
+    let _fault = cluster.begin_fault("holder_blocked_disk", &holder.host, Effect::DiskBlocked);
     let _group = block_reads(&paths)?;
-    holder.start()?;
+    cluster.restart_holder(holder, None)?;
     cluster.wait_during_fault(rng, 0.6)
 }
 

@@ -63,8 +63,8 @@ pub struct Arguments {
     /// The scripted episodes that run beside the other faults. By default, all in turn.
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<ScriptedEpisode>,
-    /// The parent of the temporary directory for datasets and outputs.
-    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    /// The parent of the temporary directory for datasets and outputs. It must be on a disk.
+    #[arg(long, default_value = "/var/tmp")]
     data_directory: PathBuf,
     /// A new directory that keeps records and logs. By default, only a failed run keeps them.
     #[arg(long)]

@@ -188,6 +188,11 @@ fn read_without_nodes(
     cluster.recorder.record(Event::Version(covered));
     let mut faults = Vec::new();
     for node in list_nodes(cluster) {
+        ensure!(
+            !(cluster.is_volatile(node) && has_pinned_copy(node)),
+            "{} has a pinned copy on tmpfs",
+            node.host.name
+        );
         if lost.iter().any(|other| other.host.name == node.host.name) {
             faults.push(cluster.begin_fault(kind, &node.host, Effect::Down));
             node.kill();

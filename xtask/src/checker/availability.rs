@@ -1,5 +1,6 @@
 //! Promise 4: ranges without a reachable holder are reported in time, and no others are.
 
+use super::facts::list_known_losses;
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::{Loss, RECOVERY_LIMIT_S, REPORT_LIMIT_S, Severity, Sources};
 use super::{Promise, Verdict};
@@ -121,13 +122,19 @@ struct Report<'a> {
 
 impl Report<'_> {
     /// Every holder of each `reported` byte must have been impaired shortly before the report.
-    /// Overload alone must not end a request, and justifies no other reason than `unreachable`.
+    /// A confirmed report also needs a fact about each of them.
     fn check_justification(&self, line: &Line, reported: &Ranges, verdict: &mut Verdict) {
+        let is_confirmed =
+            line.state.as_deref() == Some("unavailable") || line.confirmed == Some(true);
         let error = match self.find_serving_holder(reported, Severity::PartialOutage) {
-            Some(error) if line.state.as_deref() == Some("unavailable") => Some(error),
+            Some(error) if is_confirmed => Some(error),
             Some(_) => {
                 verdict.add_count("overload_reports", 1);
                 self.find_serving_holder(reported, Severity::Overload)
+            }
+            None if is_confirmed => {
+                verdict.add_count("confirmed_reports", 1);
+                self.find_holder_without_fact(reported)
             }
             None => None,
         };
@@ -172,6 +179,19 @@ impl Report<'_> {
                 source.list_lost(|loss| loss.severity >= severity && loss.is_recent(self.time_s));
             let served = subtract_ranges(&intersect_ranges(&source.stored, reported), &lost);
             Some(format!("{holder} serves {:?}", served.first()?))
+        })
+    }
+
+    /// Describes a holder of some of `reported` that runs, and has no reason to deny those bytes.
+    fn find_holder_without_fact(&self, reported: &Ranges) -> Option<String> {
+        let version = &self.request.request.version;
+        self.sources.by_holder.iter().find_map(|(holder, source)| {
+            let known = list_known_losses(self.history, version, holder, self.time_s);
+            let suspected = subtract_ranges(&intersect_ranges(&source.stored, reported), &known);
+            let range = suspected.first()?;
+            Some(format!(
+                "confirmed, but {holder} has its lease and has not lost {range:?}"
+            ))
         })
     }
 

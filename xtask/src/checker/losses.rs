@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::facts::{has_recent_blockage, is_blocked};
 use super::faults::{Interval, merge_intervals};
 use super::history::{History, RequestHistory};
 use crate::blackbox::ranges::{Ranges, expand_selection, intersect_ranges, subtract_ranges};
@@ -17,9 +18,9 @@ pub const RECOVERY_LIMIT_S: f64 = 10.0;
 pub enum Severity {
     /// The request may stall.
     Slow,
-    /// The bytes may be reported, but the request must not end with that report.
+    /// The bytes may be reported, although some may still arrive.
     Overload,
-    /// The request may end with the report.
+    /// The bytes may be reported, and none arrives.
     PartialOutage,
     /// The report is due.
     Outage,
@@ -115,12 +116,16 @@ impl<'a> Sources<'a> {
     }
 
     /// Returns whether the worker must be able to tell a loss from slowness at `time_s`: for 30 s,
-    /// its holders have not been slow, its paths have been intact, and it has had a quorum.
+    /// its holders have not been slow or newly blocked, its paths have been intact, and it has had
+    /// a quorum.
     pub fn can_confirm_reports(&self, time_s: f64) -> bool {
         let (faults, worker) = (&self.history.faults, &self.request.request.host);
         let window = time_s - REPORT_LIMIT_S..time_s;
         let mut quorum_losses = self.history.list_quorum_losses(worker).into_iter();
+        let version = &self.request.request.version;
+        let mut holders = self.by_holder.keys();
         !self.has_slowness(&window)
+            && !holders.any(|holder| has_recent_blockage(self.history, version, holder, &window))
             && !faults.has_path_fault(worker, &window)
             && quorum_losses.all(|loss| loss.start > window.end || loss.end < window.start)
     }
@@ -143,7 +148,7 @@ fn list_losses(history: &History, request: &Request, holder: &str, stored: &Rang
             Effect::Overloaded if is_on_path() => Severity::Overload,
             Effect::LargePacketsLost if is_on_path() => Severity::PartialOutage,
             Effect::Removed if fault.target == request.version => Severity::Outage,
-            Effect::FileBlocked { version } if is_on_holder && *version == request.version => {
+            _ if is_blocked(fault, &request.version, holder) => {
                 outages.push(interval.clone());
                 continue;
             }

@@ -6,6 +6,7 @@
 mod availability;
 mod coverage;
 mod durability;
+mod facts;
 mod faults;
 pub mod history;
 mod integrity;

@@ -159,17 +159,48 @@ fn first_connection_across_a_partition_makes_a_report_due() {
 }
 
 #[test]
-fn overload_must_not_end_a_request() {
-    for (target, effect, expected) in [
-        ("h1", "overloaded", &[NoFalseReport][..]),
-        ("w", "overloaded", &[NoFalseReport]),
-        ("w", "large_packets_lost", &[]),
+fn only_a_fact_confirms_a_report() {
+    let blocked = json!({"file_blocked": {"version": "a@1"}});
+    for (target, effect, fault_s, is_fact) in [
+        ("h1", json!("overloaded"), 0.0, false),
+        ("w", json!("overloaded"), 0.0, false),
+        ("w", json!("large_packets_lost"), 0.0, false),
+        ("w", json!("down"), 0.0, false),
+        ("w", json!({"cut_from": "h1"}), 0.0, false),
+        ("h1", json!("down"), 0.0, true),
+        ("h1", json!("paused"), 0.0, true),
+        ("h1", json!("paused"), 12.0, false),
+        ("h1", blocked.clone(), 0.0, false),
+        ("h1", blocked, -40.0, true),
+        ("h1", json!("disk_blocked"), 0.0, false),
+        ("h1", json!("disk_blocked"), -40.0, true),
     ] {
+        let expected: &[_] = if is_fact { &[] } else { &[NoFalseReport] };
+        let create_scenario = || {
+            let mut scenario = Scenario::new();
+            scenario.add_fault(100.0 + fault_s, 124.0, target, effect.clone());
+            scenario.start(101.0).add_progress(102..123, 1);
+            scenario
+        };
+        create_scenario()
+            .report_unavailable(123.0, 5_000_000, 1000)
+            .assert_violations(expected);
+        let mut scenario = create_scenario();
+        scenario.add_report(123.0, "unreachable");
+        scenario.records.last_mut().unwrap()["line"]["line"]["confirmed"] = json!(true);
+        scenario.complete(125.0).assert_violations(expected);
+    }
+}
+
+#[test]
+fn report_of_a_blocked_file_stays_open_only_until_the_disk_timeout() {
+    for (end_s, expected) in [(110, &[][..]), (130, &[BoundedSilence])] {
         Scenario::new()
-            .add_fault(0.0, 99.0, target, json!(effect))
+            .add_fault(0.0, end_s as f64, "h1", json!("disk_blocked"))
             .start(1.0)
-            .add_progress(2..23, 1)
-            .report_unavailable(23.0, 5_000_000, 1000)
+            .add_progress(2..end_s, 0)
+            .add_report(22.0, "unreachable")
+            .complete(end_s as f64)
             .assert_violations(expected);
     }
 }

@@ -314,7 +314,7 @@ fn range_with_a_reachable_holder_must_not_be_reported() {
         |length| json!({"data_damaged": {"version": "a@1", "selection": [[5_000_000, length]]}});
     for (offset, effect, end_s, is_justified) in [
         (5_000_000, json!("down"), 99.0, true),
-        (5_000_000, json!({"cut_from": "w"}), 99.0, true),
+        (5_000_000, json!({"cut_from": "w"}), 99.0, false),
         (5_000_000, damage(1000), 99.0, true),
         (5_000_000, damage(999), 99.0, false),
         (5_000_000, json!({"cut_from": "other"}), 99.0, false),
