@@ -13,6 +13,8 @@ DIRECTORY = Path(__file__).resolve().parent
 BINARY = Path(os.environ.get("CEP_BINARY", DIRECTORY / "../../target/release/cep")).resolve()
 PYTHON_PATH = os.pathsep.join(sorted({str(path.parent) for path in DIRECTORY.rglob("*.py")}))
 TIMEOUT_S = 600
+# Long scripts start first, so that a parallel run does not end with one.
+SUITE_ORDER = ["idle", "extended", "default"]
 
 
 class PromiseViolatedError(AssertionError):
@@ -23,13 +25,14 @@ def build_parameter(row: dict[str, str]) -> object:
     is_strict = {"fixed": None, "open": True, "intermittent": False}[row["state"]]
     reason = f"bug {row['bug']} is a known issue"
     marks = [] if is_strict is None else [pytest.mark.xfail(raises=PromiseViolatedError, strict=is_strict, reason=reason)]
-    marks += {"default": [], "extended": [pytest.mark.extended]}[row["suite"]]
+    marks += [pytest.mark.idle] if row["suite"] == "idle" else []
     return pytest.param(DIRECTORY / row["script"], id=Path(row["script"]).stem, marks=marks)
 
 
 def list_parameters() -> list[object]:
     with open(DIRECTORY / "index.tsv") as file:
-        return list(map(build_parameter, csv.DictReader(file, delimiter="\t")))
+        rows = sorted(csv.DictReader(file, delimiter="\t"), key=lambda row: SUITE_ORDER.index(row["suite"]))
+    return list(map(build_parameter, rows))
 
 
 def has_privileges() -> bool:
