@@ -1,10 +1,8 @@
 """The file object of the filesystem, and its default cache."""
 
 import itertools
-import sys
 from collections import OrderedDict
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
@@ -12,39 +10,8 @@ from fsspec.caching import BaseCache, MMapCache, register_cache
 from fsspec.spec import AbstractBufferedFile, make_instance
 
 from cep.client import read_with_block, try_read
-from cep.errors import CepError, PathIsDirectoryError, PathNotFoundError
 
 _MAX_READ_AHEAD_BLOCK_COUNT = 16
-
-
-@contextmanager
-def prevent_zarr_2_fill_values() -> Iterator[None]:
-    """Turns a failure of the filesystem into a `RuntimeError` if zarr-python 2 is loaded.
-
-    That library takes every `OSError` for a chunk that was never written, or for an empty group.
-    """
-    try:
-        yield
-    except (PathNotFoundError, PathIsDirectoryError):
-        raise
-    except CepError as error:
-        if getattr(sys.modules.get("zarr"), "__version__", "").startswith("2."):
-            raise RuntimeError(f"{type(error).__name__}: {error}") from error
-        raise
-
-
-def filter_cat_results(results: object, on_error: str) -> object:
-    """Applies `on_error` to the results of `cat(on_error="return")`. Only absent files are omitted.
-
-    fsspec's mapper omits each returned error for zarr-python 2, so that gets no other.
-    """
-    for result in results.values() if isinstance(results, dict) else [results]:
-        is_absent = isinstance(result, FileNotFoundError | IsADirectoryError)
-        if isinstance(result, Exception if on_error == "omit" else RuntimeError) and not is_absent:
-            raise result
-    if on_error == "omit" and isinstance(results, dict):
-        return {path: item for path, item in results.items() if not isinstance(item, Exception)}
-    return results
 
 
 def _fetch_required(
@@ -190,11 +157,10 @@ class CepFile(AbstractBufferedFile):
         end = self.size if length is None or length < 0 else min(start + int(length), self.size)
         if start >= end:
             return b""
-        with prevent_zarr_2_fill_values():
-            if isinstance(self.cache, MMapCache):
-                content = _read_mapped_range(self.cache, start, end)
-            else:
-                content = self.cache._fetch(start, end)
+        if isinstance(self.cache, MMapCache):
+            content = _read_mapped_range(self.cache, start, end)
+        else:
+            content = self.cache._fetch(start, end)
         self.loc = start + len(content)
         return content
 

@@ -5,13 +5,33 @@ Zarr replaces a chunk with fill values when reading it raises `FileNotFoundError
 """
 
 from collections.abc import Iterable, Sequence
+from importlib.util import find_spec
+from pathlib import Path
+from typing import TYPE_CHECKING
 
 from cep._ranges import LazyRanges
 from cep._ranges import UnavailableRange as UnavailableRange
 
 
-class CepError(OSError):
-    """The base class of all errors that the cluster or the client reports."""
+def _has_zarr_2() -> bool:
+    """Finds zarr-python without importing it. Its `storage` has been a package since version 3."""
+    specification = find_spec("zarr")
+    directories = specification and specification.submodule_search_locations or []
+    return any(Path(directory, "storage.py").is_file() for directory in directories)
+
+
+if TYPE_CHECKING:
+    _BaseError = OSError
+else:
+    # zarr-python 2 takes every `OSError` for a chunk that was never written, or for an empty group.
+    _BaseError = RuntimeError if _has_zarr_2() else OSError
+
+
+class CepError(_BaseError):
+    """The base class of all errors that the cluster or the client reports.
+
+    It is an `OSError`, or a `RuntimeError` in an environment that has zarr-python 2.
+    """
 
 
 class InvalidRequestError(CepError, ValueError):
@@ -34,15 +54,8 @@ class PathIsDirectoryError(CepError, IsADirectoryError):
     """The path of a read is a directory."""
 
 
-class RetryError(CepError):
-    """The operation may succeed later, for example when a leader has been elected."""
-
-
-class UnavailableError(CepError):
-    """The bytes in `ranges` exist, but have no reachable, intact source.
-
-    `ranges` is a list of up to 100,000 entries, or else a sequence that generates them on demand.
-    """
+class _RangeError(CepError):
+    """`ranges` is a list of up to 100,000 entries, or a sequence that generates them on demand."""
 
     def __init__(
         self, message: str, ranges: Iterable[tuple[str, int, int, str]] | str = ()
@@ -53,3 +66,15 @@ class UnavailableError(CepError):
             if isinstance(ranges, str)
             else [UnavailableRange(*fields) for fields in ranges]
         )
+
+
+class RetryError(_RangeError):
+    """The operation may succeed later, or on another host.
+
+    `ranges` has the bytes for which no holder has answered, although their loss is not confirmed.
+    It is empty for other causes, such as a missing leader.
+    """
+
+
+class UnavailableError(_RangeError):
+    """The bytes in `ranges` exist, but each holder has an expired lease, or says it lacks them."""

@@ -30,10 +30,9 @@ from cep._arguments import (
     split_url,
 )
 from cep._asyncio import get_loop, run_operation
-from cep._caching import delegate_existence_checks
-from cep._file import CepFile, SmallReadCache, filter_cat_results, prevent_zarr_2_fill_values
+from cep._file import CepFile, SmallReadCache
+from cep._fsspec_patches import omit_absent_files, patch_fsspec
 from cep._globs import match_path, normalize_pattern
-from cep._references import propagate_reference_errors
 from cep.client import Client
 from cep.errors import (
     CepError,
@@ -155,8 +154,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
 
     def ukey(self, path: str) -> str:
         """Returns the key by which fsspec's caches tell whether `path` has changed."""
-        with prevent_zarr_2_fill_values():
-            return self.client.binding.get_content_key(*split_url(path)).wait()
+        return self.client.binding.get_content_key(*split_url(path)).wait()
 
     async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         version, name = split_url(path)
@@ -225,8 +223,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> bytes:
         version, name = split_url(path)
         reads = [build_slice_read(name, start, end)]
-        with prevent_zarr_2_fill_values():
-            results = await run_operation(self.client.binding.read_all(version, reads, False))
+        results = await run_operation(self.client.binding.read_all(version, reads, False))
         content: bytes = results[0]
         return content
 
@@ -234,8 +231,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         self, path: str, start: int | None = None, end: int | None = None, **options: Any
     ) -> bytes:
         """Returns `content[start:end]` of `path`, without using the event loop."""
-        with prevent_zarr_2_fill_values():
-            return self.client.read(path, start, end)
+        return self.client.read(path, start, end)
 
     async def _cat(
         self,
@@ -247,7 +243,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> Any:
         policy = "return" if on_error == "omit" else on_error
         results = await super()._cat(path, recursive, policy, batch_size, **options)
-        return filter_cat_results(results, on_error)
+        return omit_absent_files(results) if on_error == "omit" else results
 
     async def _cat_ranges(
         self,
@@ -289,8 +285,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     async def _get_file(
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **options: Any
     ) -> None:
-        with prevent_zarr_2_fill_values():
-            info = await self._stat_path_async(rpath)
+        info = await self._stat_path_async(rpath)
         if info["type"] == "directory":
             os.makedirs(lpath, exist_ok=True)
             return
@@ -306,8 +301,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             content = await self._cat_file(rpath)
             await asyncio.to_thread(Path(lpath).write_bytes, content)
         else:
-            with prevent_zarr_2_fill_values():
-                await self._download_file(rpath, Path(lpath).resolve())
+            await self._download_file(rpath, Path(lpath).resolve())
         callback.absolute_update(info["size"])
 
     async def _download_file(self, url: str, output: Path) -> None:
@@ -337,8 +331,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             _refuse_write(path)
         if (cache_type, options.get("block_size")) == _XARRAY_DEFAULT_CACHE:
             cache_type, options["block_size"] = SmallReadCache.name, None
-        with prevent_zarr_2_fill_values():
-            info = self._stat_path(path)
+        info = self._stat_path(path)
         if info["type"] == "directory":
             raise PathIsDirectoryError(f"{path!r} is a directory")
         return CepFile(self, path, cache_type=cache_type, size=info["size"], **options)
@@ -360,8 +353,7 @@ def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]
     return {"name": join_url(version, path), "type": entry_type, "size": size or 0}
 
 
-delegate_existence_checks(CepFileSystem)
-propagate_reference_errors()
+patch_fsspec()
 
 
 @contextmanager
@@ -371,15 +363,14 @@ def _report_version_as_path(client: Client, path: str) -> Iterator[None]:
     fsspec's caches ask whether a file exists before they read it, so a path within a removed
     version is not absent.
     """
-    with prevent_zarr_2_fill_values():
-        # An unpickled client may lack a configuration, which says nothing about the version.
-        _ = client.binding
-        try:
-            yield
-        except InvalidRequestError as error:
-            if isinstance(error, VersionRemovedError) and split_url(path)[1]:
-                raise
-            raise PathNotFoundError(str(error)) from None
+    # An unpickled client may lack a configuration, which says nothing about the version.
+    _ = client.binding
+    try:
+        yield
+    except InvalidRequestError as error:
+        if isinstance(error, VersionRemovedError) and split_url(path)[1]:
+            raise
+        raise PathNotFoundError(str(error)) from None
 
 
 def _supports_locks(directory: str) -> bool:

@@ -9,7 +9,6 @@ import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from unittest.mock import Mock
 
 import fsspec
 import pytest
@@ -236,33 +235,6 @@ def test_ukey_depends_on_the_content(cluster: LocalCluster, own_cluster: LocalCl
         item.client.seal("key@v1")
         keys |= {item.create_filesystem().ukey("key@v1/a") for _ in range(2)}
     assert len(keys) == 2
-
-
-def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
-    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("zarr.__version__", "2.18.7")
-    version, filesystem = cluster.publish_files({"chunk": b"1"}), cluster.create_filesystem()
-    for wrapper in (
-        filesystem,
-        *(
-            fsspec.filesystem(name, fs=filesystem)
-            for name in ("simplecache", "filecache", "blockcache")
-        ),
-    ):
-        assert wrapper.get_mapper(version).getitems(["absent", "chunk"], "omit") == {"chunk": b"1"}
-        for on_error in ("return", "omit"):
-            with pytest.raises(RuntimeError, match="VersionNotFoundError"):
-                wrapper.get_mapper("absent@v1").getitems(["chunk"], on_error)
-
-    file = cluster.create_filesystem().open(f"{version}/chunk")
-    monkeypatch.setattr(file.cache, "try_fetch", Mock(side_effect=cep.RetryError("no leader")))
-    with pytest.raises(RuntimeError, match="no leader"):
-        file.read()
-    run_command("rm", version)
-    for name in ("cat_file", "exists", "info", "ls", "open"):
-        with pytest.raises(RuntimeError, match="was removed"):
-            getattr(cluster.create_filesystem(), name)(f"{version}/chunk")
 
 
 def test_gets_a_large_file_without_leaving_state(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -18,7 +18,7 @@ from xarray.core import indexing
 from cep._formats import UNNAMED_VARIABLE, EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._storage import Read, Storage, StorageFile
 from cep._strided import StoredArray
-from cep.errors import InvalidRequestError
+from cep.errors import CepError, InvalidRequestError
 
 _ALIGNMENT_BYTES = 4
 _DIMENSION_TAG, _VARIABLE_TAG, _ATTRIBUTE_TAG = 10, 11, 12
@@ -145,7 +145,7 @@ def open_netcdf3(storage: Storage, url: str, file: StorageFile) -> Iterator[Enco
     """Opens `file`, which is at `url` and starts with `CDF`."""
     try:
         header = _Header(file)
-    except OSError:
+    except CepError:
         raise
     except (LookupError, ValueError) as error:
         raise InvalidRequestError(

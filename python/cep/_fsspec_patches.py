@@ -1,0 +1,104 @@
+"""Keeps the layers of fsspec above a cep filesystem from reporting a failure as an absent path.
+
+Each patched method ignores exceptions of any type, or every `ValueError`, so no choice of base
+classes can pass it. A patch changes only calls that reach cep. `test_failures_in_readers.py` fails
+if a release of fsspec no longer calls one.
+"""
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.implementations.reference import LazyReferenceMapper, ReferenceFileSystem
+from fsspec.mapping import FSMap
+
+from cep.errors import InvalidRequestError
+
+# fsspec has no annotations for its filesystems and results.
+# ruff: noqa: ANN401
+
+
+def patch_fsspec() -> None:
+    """Applies the patches for the whole process."""
+    for name in ("exists", "isfile", "isdir"):
+        setattr(CachingFileSystem, name, _wrap_existence_check(name))
+    for layer in (WholeFileCacheFileSystem, CachingFileSystem, ReferenceFileSystem):
+        layer.cat = _wrap_cat(layer.cat)
+    FSMap.getitems = _wrap_getitems(FSMap.getitems)
+    if hasattr(LazyReferenceMapper, "_load_one_key"):
+        LazyReferenceMapper._load_one_key = _wrap_lookup(LazyReferenceMapper._load_one_key)
+
+
+def omit_absent_files(results: Any) -> Any:
+    """Turns the results of `on_error="return"` into those of `"omit"`. Raises other failures."""
+    items = results if isinstance(results, dict) else {None: results}
+    for result in items.values():
+        is_absent = isinstance(result, FileNotFoundError | IsADirectoryError | KeyError)
+        if isinstance(result, Exception) and not is_absent:
+            raise result
+    remaining = {key: item for key, item in items.items() if not isinstance(item, Exception)}
+    return remaining.get(None, remaining)
+
+
+def _reads_cep(filesystem: Any) -> bool:
+    """Returns whether `filesystem` is that of cep, or a layer above it."""
+    if isinstance(filesystem, ReferenceFileSystem):
+        return any(map(_reads_cep, filesystem.fss.values()))
+    if isinstance(filesystem, CachingFileSystem | DirFileSystem):
+        return _reads_cep(filesystem.fs)
+    return getattr(filesystem, "protocol", None) == "cep"
+
+
+def _wrap_existence_check(name: str) -> Callable[..., bool]:
+    original = getattr(CachingFileSystem, name)
+
+    @functools.wraps(original)
+    def check_path(self: Any, path: str, **options: object) -> bool:
+        if _reads_cep(self):
+            return bool(getattr(self.fs, name)(self._strip_protocol(path), **options))
+        return bool(original(self, path, **options))
+
+    return check_path
+
+
+def _wrap_cat(original: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(original)
+    def read_files(
+        self: object,
+        path: object,
+        recursive: bool = False,
+        on_error: str = "raise",
+        *arguments: object,
+        **options: object,
+    ) -> object:
+        is_filtered = on_error == "omit" and _reads_cep(self)
+        policy = "return" if is_filtered else on_error
+        results = original(self, path, recursive, policy, *arguments, **options)
+        return omit_absent_files(results) if is_filtered else results
+
+    return read_files
+
+
+def _wrap_getitems(original: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(original)
+    def read_items(self: Any, keys: object, on_error: str = "raise") -> object:
+        if on_error == "omit" and _reads_cep(self.fs):
+            return omit_absent_files(original(self, keys, "return"))
+        return original(self, keys, on_error)
+
+    return read_items
+
+
+def _wrap_lookup(original: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(original)
+    def load_key(*arguments: object, **options: object) -> object:
+        try:
+            return original(*arguments, **options)
+        except KeyError as error:
+            if isinstance(error.__cause__, InvalidRequestError):
+                raise error.__cause__ from None
+            raise
+
+    return load_key
