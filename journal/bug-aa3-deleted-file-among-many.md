@@ -1,4 +1,4 @@
-# A deleted file among very many is reported late to a blocked stream (open)
+# A deleted file among very many is reported late to a blocked stream
 
 **Found by.** The model tester `core`.
 
@@ -10,4 +10,6 @@
 million for 400 nodes on one shared file system. Watching the parent directories would find deletions, but no
 truncation.
 
-**Tests.** `core/deleted_file_among_many_is_reported_late.py`, expected to fail.
+**Tests.** `core/deleted_file_among_many_is_reported_late.py`.
+
+**Later.** The node now finds this itself; see [the absence list](absence-list.md).

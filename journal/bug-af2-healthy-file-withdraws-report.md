@@ -1,4 +1,4 @@
-# Bug AF2 (open): a healthy file delays the report of hundreds of blocked ones
+# Bug AF2: a healthy file delays the report of hundreds of blocked ones
 
 **Found by.** A model tester (`check-backlog`), in the fix of K32.
 
@@ -11,4 +11,6 @@ per 5 s.
 **Fix.** None was tried. Keeping the refusals would report healthy files again, and end their requests with status 3,
 which is worse than a late report. The node would have to read each refused file itself before it withdraws the refusal.
 
-**Tests.** `record/healthy_files_delay_report_of_blocked_files.py`, expected to fail.
+**Tests.** `record/healthy_files_delay_report_of_blocked_files.py`.
+
+**Later.** The node now finds this itself; see [the absence list](absence-list.md).

@@ -1,4 +1,4 @@
-# AP8: a sector whose reads fail slowly is reported late (open)
+# AP8: a sector whose reads fail slowly is reported late
 
 **Found by.** The model tester `operator`.
 
@@ -11,4 +11,6 @@ group was therefore never retired, and each pull read the sector again.
 
 **Open.** The report now comes after 48 to 55 s. The node reads the sector 8 to 10 times: for the pulls, to find the group, and in its monitor.
 
-**Test.** `replication/slow_read_error_is_reported_late.py`, expected to fail. `slow_read_error_stops_drain.py` needs the fix.
+**Test.** `replication/slow_read_error_is_reported_late.py`. `slow_read_error_stops_drain.py` needs the fix.
+
+**Later.** The node now finds this itself; see [the absence list](absence-list.md).

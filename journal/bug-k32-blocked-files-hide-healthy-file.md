@@ -18,4 +18,6 @@ blocked, and a read that a FUSE server has received cannot be cancelled. `io_uri
 attempt is either reported, which is false if it is healthy, or not, which breaks the 30 s if it is blocked. The node
 reports it, and indeed cannot serve it.
 
-**Tests.** `record/blocked_files_hide_healthy_file.py` passes. `record/blocked_files_exceed_thread_limit.py` is expected to fail.
+**Tests.** `record/blocked_files_hide_healthy_file.py` passes. `record/blocked_files_exceed_thread_limit.py` failed.
+
+**Later.** The node now finds this itself; see [the absence list](absence-list.md).

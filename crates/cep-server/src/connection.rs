@@ -17,7 +17,7 @@ use cep_messages::pull::{
     Pull, ToSource,
 };
 use cep_store::BlockSource;
-use cep_transport::{Connection, FrameReader, FrameWriter, answer_ping};
+use cep_transport::{Connection, FrameReader, FrameWriter, answer_ping, count_undelivered_bytes};
 use futures_util::StreamExt;
 use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abortable};
 use futures_util::stream::FuturesUnordered;
@@ -41,7 +41,7 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A busy cache refuses only a pull that has waited this long. Its readers are already spread over
 /// the idle nodes, and a scheduled request costs more than a short queue.
 const MAX_CACHE_WAIT: Duration = Duration::from_millis(500);
-/// A connection is closed when one response cannot be written for this long.
+/// A connection is closed, which frees its responses, when its receiver takes no byte for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
@@ -52,7 +52,7 @@ enum ServeError {
     PullTooLarge,
     #[error("more than {MAX_PENDING_PULL_COUNT} requests are pending")]
     TooManyPulls,
-    #[error("a response could not be written within {WRITE_TIMEOUT:?}")]
+    #[error("the receiver has taken no byte for {WRITE_TIMEOUT:?}")]
     WriteTimeout,
 }
 
@@ -98,6 +98,40 @@ struct Check {
     block: BlockRequest,
 }
 
+/// A sample of the bytes that wait for a receiver. A slow link may need minutes for one response, and
+/// even until its socket takes more, so only the sizes of both queues show that it advances.
+struct BlockedWrite {
+    sampled_at: Instant,
+    queued_bytes: usize,
+    socket_bytes: u64,
+}
+
+impl BlockedWrite {
+    fn sample_queues(writer: &FrameWriter, now: Instant) -> Self {
+        let socket_bytes = writer
+            .get_ref()
+            .with_socket(|socket| count_undelivered_bytes(socket));
+        Self {
+            sampled_at: now,
+            queued_bytes: writer.get_queued_bytes(),
+            socket_bytes: socket_bytes.unwrap_or(0),
+        }
+    }
+
+    /// Fails if no byte has left either queue within [`WRITE_TIMEOUT`] of the sample.
+    fn check_progress(&mut self, writer: &FrameWriter, now: Instant) -> Result<(), ServeError> {
+        if now >= self.sampled_at + WRITE_TIMEOUT {
+            let previous = std::mem::replace(self, Self::sample_queues(writer, now));
+            if self.queued_bytes >= previous.queued_bytes
+                && self.socket_bytes == previous.socket_bytes
+            {
+                return Err(ServeError::WriteTimeout);
+            }
+        }
+        Ok(())
+    }
+}
+
 struct Responder<'a> {
     state: &'a ServerState,
     last_use: LastUse,
@@ -109,8 +143,8 @@ struct Responder<'a> {
     memory: ConnectionMemory,
     delivery_monitor: DeliveryMonitor,
     waiting: Option<WaitingConnection<'a>>,
-    /// Since when the socket has not taken all queued frames.
-    blocked_since: Option<Instant>,
+    /// Set while the socket has not taken all queued frames.
+    blocked_write: Option<BlockedWrite>,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -189,7 +223,7 @@ impl<'a> Responder<'a> {
             memory: state.memory.add_connection(),
             delivery_monitor: DeliveryMonitor::default(),
             waiting: None,
-            blocked_since: None,
+            blocked_write: None,
             timer: Box::pin(sleep_until(now)),
         }
     }
@@ -223,7 +257,7 @@ impl<'a> Responder<'a> {
                 Poll::Pending => self.ticket.get_retry_time(),
             };
             self.announce_deferrals(now)?;
-            let was_blocked = self.blocked_since.is_some();
+            let was_blocked = self.blocked_write.is_some();
             if self.poll_flush(context, now)? && was_blocked {
                 continue;
             }
@@ -454,7 +488,7 @@ impl<'a> Responder<'a> {
         let ready = pulls.filter(|(_, pending)| !matches!(pending.stage, Stage::Waiting(_)));
         let next = ready.min_by_key(|(_, pending)| pending.key);
         // What the socket has not taken waits for this receiver, and not for the link.
-        let Some((index, pending)) = next.filter(|_| self.blocked_since.is_none()) else {
+        let Some((index, pending)) = next.filter(|_| self.blocked_write.is_none()) else {
             self.ticket.withdraw();
             return Ok(Poll::Pending);
         };
@@ -500,14 +534,14 @@ impl<'a> Responder<'a> {
 
     /// Offers the queued frames to the socket, and returns whether it has taken them all.
     fn poll_flush(&mut self, context: &mut Context<'_>, now: Instant) -> Result<bool, ServeError> {
-        let has_frames = self.blocked_since.is_some() || self.writer.get_queued_bytes() > 0;
+        let has_frames = self.blocked_write.is_some() || self.writer.get_queued_bytes() > 0;
         if has_frames && pin!(self.writer.flush()).poll(context)?.is_pending() {
-            if now >= *self.blocked_since.get_or_insert(now) + WRITE_TIMEOUT {
-                return Err(ServeError::WriteTimeout);
-            }
+            self.blocked_write
+                .get_or_insert_with(|| BlockedWrite::sample_queues(&self.writer, now))
+                .check_progress(&self.writer, now)?;
             return Ok(false);
         }
-        self.blocked_since = None;
+        self.blocked_write = None;
         if self.pulls.is_empty() {
             self.waiting = None;
         }
@@ -527,7 +561,9 @@ impl<'a> Responder<'a> {
                 .filter_map(|pending| pending.defer_at)
                 .min(),
             self.has_optional_pull().then(|| now + BUSY_POLL_INTERVAL),
-            self.blocked_since.map(|since| since + WRITE_TIMEOUT),
+            self.blocked_write
+                .as_ref()
+                .map(|write| write.sampled_at + WRITE_TIMEOUT),
         ];
         let Some(deadline) = deadlines.into_iter().flatten().min() else {
             return Poll::Pending;

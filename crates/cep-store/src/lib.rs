@@ -21,5 +21,6 @@ extern crate self as cep_store;
 #[path = "../tests/worker/fixture.rs"]
 mod fixture;
 
+pub use filesystem::{MountTable, MountWatcher};
 pub use io_error::IoError;
 pub use source::BlockSource;

@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 
 use cep_layout::VersionId;
 use cep_messages::pull::Absences;
+use cep_store::MountWatcher;
 use cep_store::holder::{AbsenceList, HolderStore};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -76,11 +77,18 @@ fn answer_requests(
         *status.revision.lock() = revision;
         revision
     };
+    let mut mounts = MountWatcher::start();
     loop {
         let requests = match receiver.recv_timeout(STALL_THRESHOLD) {
             Err(RecvTimeoutError::Disconnected) => return,
             first => Vec::from_iter(first.into_iter().chain(receiver.try_iter())),
         };
+        if let Some(is_remounted) = mounts.take_change() {
+            store.close_files(&is_remounted);
+            calls.abandon_calls(is_remounted);
+        }
+        let replaced_files = store.take_replaced_files();
+        calls.abandon_calls(|path| replaced_files.contains(path));
         store.set_blocked_files(calls.list_blocked_files());
         list.apply_changes();
         publish_revision(&list);

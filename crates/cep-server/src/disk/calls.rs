@@ -299,6 +299,15 @@ impl Calls {
         files
     }
 
+    /// Forgets the calls on the paths that `is_replaced`. They wait for a file that is no longer
+    /// there, so they may never return and say nothing about the new one.
+    pub fn abandon_calls(&self, is_replaced: impl Fn(&Path) -> bool) {
+        let calls = &mut self.0.lock().calls;
+        for (_, call) in calls.extract_if(|_, call| is_replaced(&call.path)) {
+            call.lane.call_count.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
+
     /// Lists the files at `paths` as untested, or ends that.
     pub fn set_untested<'a>(
         &self,

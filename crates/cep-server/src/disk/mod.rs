@@ -214,11 +214,11 @@ impl DiskSource {
 
     fn request_search(&self, version: VersionId, origin: Arc<Path>) {
         let (store, mounts) = (self.store.clone(), self.get_mounts(version));
-        let file_system = mounts.find_mount(&origin).clone();
+        let file_system = mounts.find_mount(&origin);
         let search = file_system.search.clone();
         search.request_search(&self.calls, origin, move || {
             let mut files = store.list_file_samples(version);
-            files.retain(|file| Arc::ptr_eq(mounts.find_mount(&file.path), &file_system));
+            files.retain(|file| Arc::ptr_eq(&mounts.find_mount(&file.path), &file_system));
             files
         });
     }

@@ -2,7 +2,10 @@
 
 mod durability;
 mod ioctl;
+mod mount_watcher;
 mod mounts;
 
 pub(crate) use durability::DurabilityCache;
 pub(crate) use ioctl::read_filesystem_uuid;
+pub use mount_watcher::MountWatcher;
+pub use mounts::MountTable;

@@ -8,7 +8,8 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
 /// The types of the file systems without a device number of a block device, and without a server.
-const LOCAL_TYPES: [&str; 7] = [
+const LOCAL_TYPES: [&str; 9] = [
+    "bcachefs",
     "btrfs",
     "devtmpfs",
     "hugetlbfs",
@@ -16,10 +17,11 @@ const LOCAL_TYPES: [&str; 7] = [
     "ramfs",
     "rootfs",
     "tmpfs",
+    "zfs",
 ];
 
 /// The topmost mount at each mount point.
-pub(super) struct MountTable(HashMap<OsString, Mount>);
+pub struct MountTable(HashMap<OsString, Mount>);
 
 struct Mount {
     id: String,
@@ -30,7 +32,7 @@ struct Mount {
 
 impl MountTable {
     /// Returns an empty table without `/proc`.
-    pub(super) fn read() -> Self {
+    pub fn read() -> Self {
         let content = fs::read("/proc/self/mountinfo").unwrap_or_default();
         let parse_line = |line: &str| {
             let (mount, filesystem) = line.split_once(" - ")?;
@@ -53,11 +55,19 @@ impl MountTable {
     }
 
     /// Returns the mount point above the canonical `path`, unless its file system has a server.
-    pub(super) fn find_local_mount_point<'a>(&self, path: &'a Path) -> Option<&'a Path> {
-        let mut ancestors = path.ancestors();
-        let (path, mount) =
-            ancestors.find_map(|path| Some((path, self.0.get(path.as_os_str())?)))?;
+    pub(crate) fn find_local_mount_point<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        let (path, mount) = self.find_mount(path)?;
         mount.is_local.then_some(path)
+    }
+
+    /// Returns the ID of the mount above the canonical `path`. No other gets it while it has an open file.
+    pub fn find_mount_id(&self, path: &Path) -> Option<&str> {
+        Some(&self.find_mount(path)?.1.id)
+    }
+
+    fn find_mount<'a>(&self, path: &'a Path) -> Option<(&'a Path, &Mount)> {
+        let mut ancestors = path.ancestors();
+        ancestors.find_map(|path| Some((path, self.0.get(path.as_os_str())?)))
     }
 
     /// Returns the options of the overlay through which `file` was opened.

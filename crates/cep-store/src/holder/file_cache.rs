@@ -47,6 +47,14 @@ impl FileCache {
         drop(file);
     }
 
+    /// Removes the files that `is_selected`, and returns them. Closing them can block.
+    pub(super) fn remove_files(&self, is_selected: impl Fn(&Path) -> bool) -> Vec<Arc<OpenFile>> {
+        let mut files = self.files.lock();
+        let paths = files.iter().map(|(path, _)| path);
+        let paths = Vec::from_iter(paths.filter(|path| is_selected(path.as_ref())).cloned());
+        paths.iter().filter_map(|path| files.pop(path)).collect()
+    }
+
     /// Closes all files.
     pub(super) fn close_all(&self) {
         // Closing a file can block, so it happens outside the lock.

@@ -17,6 +17,7 @@ use super::recent_change::wait_for_timestamp_intervals;
 use super::segment::{CopyKey, HeldSegment};
 use super::source_file::Fingerprint;
 use super::store::HolderStore;
+use crate::MountWatcher;
 use runner::{Job, JobRunner, JobTarget};
 use watcher::Watcher;
 
@@ -38,6 +39,7 @@ pub struct Monitor {
     changed: Arc<Mutex<BTreeMap<(VersionId, CopyKey), Fingerprint>>>,
     runner: JobRunner,
     watcher: Watcher,
+    mounts: MountWatcher,
 }
 
 impl Monitor {
@@ -56,11 +58,16 @@ impl Monitor {
             changed: Arc::default(),
             runner: JobRunner::default(),
             watcher: Watcher::new(SEGMENTS_PER_STEP),
+            mounts: MountWatcher::start(),
         }
     }
 
     /// Checks the damaged segments and the next few others, and saves the results.
     pub fn run_step(&mut self) {
+        if let Some(is_remounted) = self.mounts.take_change() {
+            self.runner.abandon_jobs(&is_remounted);
+            self.watcher.handle_remounts(is_remounted);
+        }
         let mut segments = self.take_next_segments();
         for key in std::mem::take(&mut *self.store.newly_damaged.lock()) {
             self.damage_ages.entry(key).or_default();
@@ -68,10 +75,11 @@ impl Monitor {
         self.test_untested_groups();
         let damaged = self.advance_damage_ages();
         segments.extend(damaged.keys());
-        segments.extend(
-            self.watcher
-                .take_changed_segments(&self.store, &mut self.runner),
-        );
+        segments.extend(self.watcher.take_changed_segments(
+            &self.store,
+            self.mounts.table(),
+            &mut self.runner,
+        ));
         self.check_changed_files(segments);
         self.retry_damaged_groups(damaged);
         let store = self.store.clone();

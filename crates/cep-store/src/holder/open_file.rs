@@ -94,6 +94,8 @@ pub struct OpenFile {
     /// Each of these is cleared by the first call that shows otherwise.
     has_cachestat: AtomicBool,
     has_nowait: AtomicBool,
+    /// Whether `path` is known to lead to another file now.
+    pub(super) is_replaced: AtomicBool,
     /// Where a prefetch has failed with `EIO`. A read of these fails likewise, without a second wait.
     failed_positions: Mutex<RangeSet>,
 }
@@ -112,6 +114,7 @@ impl OpenFile {
                 .is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC),
             has_cachestat: AtomicBool::new(true),
             has_nowait: AtomicBool::new(true),
+            is_replaced: AtomicBool::new(false),
             failed_positions: Mutex::default(),
             file,
         })
@@ -135,9 +138,11 @@ impl OpenFile {
     }
 
     /// Brings `positions` into the page cache, by reading them into `buffer`. An error is left to
-    /// the read that needs the bytes. Returns false if they were cached already.
+    /// the read that needs the bytes. Returns false if they were cached already, or are no longer needed.
     pub fn prefetch(&self, positions: Range<u64>, buffer: &mut Vec<u8>) -> bool {
-        if self.is_cached(positions.clone()) == Some(true) {
+        if self.is_replaced.load(Ordering::Relaxed)
+            || self.is_cached(positions.clone()) == Some(true)
+        {
             return false;
         }
         // The kernel's read-ahead would continue each stream in small reads of its own.

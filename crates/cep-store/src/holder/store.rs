@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::mem::ManuallyDrop;
 use std::num::NonZeroUsize;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::dispatch::Holdings;
@@ -41,6 +43,8 @@ pub struct HolderStore {
     pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
     /// The files that are not served because their reads block, or may block.
     pub(super) blocked_files: Mutex<Arc<FileAbsences>>,
+    /// The paths at which a check has found another inode since they were last taken.
+    replaced_files: Mutex<BTreeSet<PathBuf>>,
     /// The versions whose absences may have changed since they were last listed.
     pub(super) unlisted: Mutex<BTreeSet<VersionId>>,
     /// The versions whose holdings have changed since they were last taken, or saved.
@@ -83,6 +87,7 @@ impl HolderStore {
             versions: RwLock::new(versions),
             unbound_versions: Mutex::new(unbound_versions),
             blocked_files: Mutex::default(),
+            replaced_files: Mutex::default(),
             unlisted: Mutex::default(),
             unannounced: Mutex::default(),
             unsaved: Mutex::default(),
@@ -150,6 +155,24 @@ impl HolderStore {
         self.blocked_files.lock().get(path).copied()
     }
 
+    /// Returns the paths at which a check has found another file since the previous call.
+    pub fn take_replaced_files(&self) -> BTreeSet<PathBuf> {
+        std::mem::take(&mut *self.replaced_files.lock())
+    }
+
+    /// Stops reading from the open files at the paths that `is_replaced`. Does not block.
+    pub fn close_files(&self, is_replaced: impl Fn(&Path) -> bool) {
+        let files = self.files.remove_files(is_replaced);
+        files
+            .iter()
+            .for_each(|file| file.is_replaced.store(true, Ordering::Relaxed));
+        if !files.is_empty() {
+            let mut files = ManuallyDrop::new(files);
+            // Without a thread they stay open, since `close` waits for a blocked file system.
+            let _ = std::thread::Builder::new().spawn(move || drop(std::mem::take(&mut *files)));
+        }
+    }
+
     /// Returns the sealed identity under which the node serves `version`, if it does.
     pub fn get_version_info(&self, version: VersionId) -> Option<VersionInfo> {
         Some(self.get_version(version)?.info.clone())
@@ -206,7 +229,20 @@ impl HolderStore {
         segment: &HeldSegment,
         scope: CheckScope,
     ) {
+        let get_inode = || {
+            segment
+                .health
+                .lock()
+                .fingerprint
+                .map(|fingerprint| fingerprint.inode)
+        };
+        let previous_inode = get_inode();
         if segment.check(&self.files, scope) {
+            if get_inode() != previous_inode {
+                self.replaced_files
+                    .lock()
+                    .insert(segment.bound.source.path.clone());
+            }
             self.examine_file(version, segment, &mut DurabilityCache::default());
             self.record_health_change(version);
         }

@@ -20,6 +20,7 @@ mod outages;
 mod pinned_copies;
 mod publication;
 mod publication_model;
+mod range_server;
 mod ranks;
 mod real_data;
 mod reruns;

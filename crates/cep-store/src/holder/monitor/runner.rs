@@ -1,7 +1,7 @@
 //! Runs the monitor's file operations one at a time, and continues without any that blocks.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, TryRecvError};
 use std::time::Duration;
@@ -48,6 +48,12 @@ impl JobRunner {
             }
             jobs = self.run_until_stalled(jobs);
         }
+    }
+
+    /// Lets new jobs start on the paths that `is_replaced`, whose stalled jobs may never end.
+    pub(super) fn abandon_jobs(&mut self, is_replaced: impl Fn(&Path) -> bool) {
+        self.stalled
+            .retain(|(target, _)| !is_replaced(&target.path));
     }
 
     fn is_startable(&self, target: &JobTarget) -> bool {

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use super::runner::{Job, JobRunner, JobTarget};
+use crate::MountTable;
 use crate::holder::segment::{CopyKey, HeldSegment};
 use crate::holder::store::HolderStore;
 use crate::holder::version::HeldVersion;
@@ -28,18 +29,6 @@ const MAX_DIRECTORIES_PER_STEP: usize = 1_000;
 const MAX_WATCH_COUNT: usize = 16_384;
 /// A directory that could not be watched, such as a missing one, is tried again after this many steps.
 const RETRY_STEP_COUNT: u64 = 20;
-/// The `f_type` of ext4, XFS, Btrfs, ZFS, F2FS, bcachefs, overlayfs, tmpfs and ramfs.
-const LOCAL_FILE_SYSTEM_TYPES: [u32; 9] = [
-    0xef53,
-    0x5846_5342,
-    0x9123_683e,
-    0x2fc1_2fc1,
-    0xf2f5_2010,
-    0xca45_1a4e,
-    0x794c_7630,
-    0x0102_1994,
-    0x8584_58f6,
-];
 const DIRECTORY_EVENTS: WatchFlags = WatchFlags::MOVE_SELF.union(WatchFlags::DELETE_SELF);
 const FILE_EVENTS: WatchFlags = WatchFlags::MODIFY
     .union(WatchFlags::ATTRIB)
@@ -88,10 +77,28 @@ impl Watcher {
         }
     }
 
+    /// Counts the files at the paths that `is_remounted` as changed, and watches them anew.
+    pub(super) fn handle_remounts(&mut self, is_remounted: impl Fn(&Path) -> bool) {
+        self.watches.take_if(|watches| {
+            let mut has_remount = false;
+            for (&version, (_, copies)) in &watches.versions {
+                for copy in copies
+                    .iter()
+                    .filter(|copy| is_remounted(&copy.bound.source.path))
+                {
+                    self.changed.insert((version, copy.get_key()));
+                    has_remount = true;
+                }
+            }
+            has_remount
+        });
+    }
+
     /// Watches the new files of `store`, and returns the next segments whose files may have changed.
     pub(super) fn take_changed_segments(
         &mut self,
         store: &HolderStore,
+        mounts: &MountTable,
         runner: &mut JobRunner,
     ) -> Vec<SegmentKey> {
         let ids = store.list_held_versions();
@@ -113,7 +120,7 @@ impl Watcher {
         if let Some(watches) = &mut self.watches {
             versions
                 .into_iter()
-                .for_each(|held| watches.add_version(held));
+                .for_each(|held| watches.add_version(held, mounts));
             if self.step_count.is_multiple_of(RETRY_STEP_COUNT)
                 && watches.queued_directories.is_empty()
             {
@@ -183,8 +190,8 @@ impl Watches {
         is_current
     }
 
-    /// Queues the directories of those copies of `held` that are new.
-    fn add_version(&mut self, held: Arc<HeldVersion>) {
+    /// Queues the directories of those copies of `held` that are new, and on local file systems.
+    fn add_version(&mut self, held: Arc<HeldVersion>, mounts: &MountTable) {
         let id = held.info.id;
         let previous = self.versions.get(&id).map(|(previous, _)| previous);
         if previous.is_some_and(|previous| Arc::ptr_eq(previous, &held)) {
@@ -194,6 +201,7 @@ impl Watches {
         for (key, copy) in &held.segments {
             if previous.is_none_or(|previous| !previous.segments.contains_key(key))
                 && let Some(directory) = copy.bound.source.path.parent()
+                && mounts.find_local_mount_point(directory).is_some()
             {
                 unwatched
                     .entry(directory.into())
@@ -228,11 +236,7 @@ impl Watches {
 impl SharedWatches {
     /// Removes `directory` from `unwatched`, unless a later attempt to watch it may succeed.
     fn watch_directory(&self, directory: &Path) {
-        let Ok(status) = rustix::fs::statfs(directory) else {
-            return;
-        };
-        let needs_watch = LOCAL_FILE_SYSTEM_TYPES.contains(&(status.f_type as u32))
-            && self.paths.lock().len() < MAX_WATCH_COUNT;
+        let needs_watch = self.paths.lock().len() < MAX_WATCH_COUNT;
         if needs_watch && !self.add_watch(directory, FILE_EVENTS) {
             return;
         }
