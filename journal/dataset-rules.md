@@ -12,7 +12,7 @@ cannot answer. Since descending bounds now always raise on an ascending coordina
 | Question | Options | Choice |
 |---|---|---|
 | One bound on an unsorted coordinate without an index | xarray cuts at the position of the bound if that is a unique value, and raises otherwise. The documented mask compares values | The mask, but an error if xarray has another answer. Following xarray would make the meaning depend on whether an observation happens to equal the bound |
-| `valid_range` | Treat values outside as fill values | Ignored, as in xarray. A range of -180 to 180 on values of 0 to 360 would silently drop half of the grid |
+| `valid_range` | Treat values outside as fill values | Only a single value that is farther outside than the range is wide. A range of -180 to 180 on values of 0 to 360 would otherwise silently drop half of the grid |
 | Default fill value of 16-bit types | Always, as netCDF4-python does, or never, as xarray does | Only without `_FillValue` and outside a dimension's coordinate: channel 65,535 is a value, but a packed longitude of -327.67 wraps to 32.33 |
 | An undeclared -999 | Guess that it is a fill value; or call the coordinate no longitude | Neither. The first is a guess, and the second silently halves `slice(-20, 20)`. Only a slice that would wrap is refused |
 | Column numbers 1 to 384 | The old limit, a span of 400, wraps them | At most 4 repeated columns, or 1% of a curvilinear grid. Bounds within a sorted axis never wrap |
@@ -41,6 +41,7 @@ The old key also put `out.nc` after `out1.nc`.
 
 An auxiliary coordinate may be a counter too, and a date may be too coarse, so these confirm only if no other per-index variable
 differs. Labels are read on opening, like the coordinates, which fixes AE3: a later loss no longer fails reads of other steps.
+Requiring a distinct value at each index refused series whose restarts repeat a time, so only whole files must differ.
 Diagnostics of ranks (AE6, AS2) no longer matter with a model time or `share_index`.
 
 **Cost.** Ranks or variables without any label need `share_index=True`, even if their halos agree: equal values are no evidence (25b).

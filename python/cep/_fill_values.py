@@ -1,5 +1,8 @@
 """The values that stand for a missing element, whether or not xarray masks them."""
 
+from collections.abc import Mapping
+from typing import Any
+
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
@@ -19,14 +22,26 @@ DEFAULT_FILL_VALUES = {
 }
 
 
+def list_declared_fill_values(
+    attributes: Mapping[Any, Any], encoding: Mapping[Any, Any]
+) -> list[NDArray[Any]]:
+    """Returns `_FillValue` and `missing_value`, except the 0 that Zarr 2 declares by default."""
+    is_zarr_2 = "compressors" in encoding and "serializer" not in encoding
+    return [
+        np.asarray(attributes[name])
+        for name in attributes.keys() & {"_FillValue", "missing_value"}
+        if not (is_zarr_2 and name == "_FillValue" and attributes[name] == 0)
+    ]
+
+
 def find_valid_values(coordinate: xr.DataArray) -> NDArray[np.bool_]:
     """Returns where `coordinate` has neither NaN, nor a declared or default fill value."""
     values, is_valid = coordinate.values, coordinate.notnull().values
     if values.dtype.kind not in "iuf":
         return is_valid
     # These attributes remain with `mask_and_scale=False`.
-    for name in coordinate.attrs.keys() & {"_FillValue", "missing_value"}:
-        if (declared := np.asarray(coordinate.attrs[name])).dtype.kind in "iuf":
+    for declared in list_declared_fill_values(coordinate.attrs, coordinate.encoding):
+        if declared.dtype.kind in "iuf":
             is_float = values.dtype.kind == "f"
             is_valid &= ~np.isin(values, declared.astype(values.dtype) if is_float else declared)
     if values.dtype.kind == "f":
@@ -42,11 +57,30 @@ def find_valid_values(coordinate: xr.DataArray) -> NDArray[np.bool_]:
         and coordinate.dims != (coordinate.name,)
         and "_FillValue" not in encoding.keys() | coordinate.attrs.keys()
     )
+    scale, offset = encoding.get("scale_factor", 1), encoding.get("add_offset", 0)
+    is_packed = scale != 1 or offset != 0
+    stored = (values.astype(float) - offset) / scale if is_packed else values
     if default is not None and has_default:
-        scale, offset = encoding.get("scale_factor", 1), encoding.get("add_offset", 0)
-        if scale == 1 and offset == 0:
-            is_valid &= values != np.asarray(default, stored_type)
-        else:
-            stored = (values.astype(float) - offset) / scale
+        if is_packed:
             is_valid &= ~np.isclose(stored, default, rtol=1e-6, atol=0.4)
+        else:
+            is_valid &= stored != np.asarray(default, stored_type)
+    for outlier in _find_outlier(stored[is_valid], coordinate.attrs):
+        is_valid &= stored != outlier
     return is_valid
+
+
+def _find_outlier(stored: NDArray[Any], attributes: Mapping[Any, Any]) -> NDArray[Any]:
+    """Returns the only value that is farther from the valid range than its width, if there is one.
+
+    xarray ignores that range, so many files have a wrong one, such as that of the other convention
+    for longitudes. Other values outside it therefore stay valid.
+    """
+    limits = attributes.get(
+        "valid_range", [attributes.get("valid_min"), attributes.get("valid_max")]
+    )
+    if (limits := np.asarray(limits)).shape != (2,) or limits.dtype.kind not in "iuf":
+        return stored[:0]
+    lower, upper = limits.astype(float)
+    outliers = np.unique(stored[(stored < 2 * lower - upper) | (stored > 2 * upper - lower)])
+    return outliers if outliers.size == 1 and lower < upper else stored[:0]

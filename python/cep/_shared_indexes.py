@@ -1,7 +1,7 @@
 """Confirms that the files at one index of `concat_dim` belong to one step.
 
 Files for different variables or subdomains fit one index whether or not they belong together. They
-may share it only if a *label* agrees between them and is distinct at each index, or if the caller
+may share it only if a *label* agrees between them and is distinct for each step, or if the caller
 says so. A number that differs between files may be a step or a diagnostic, and one that agrees may
 be a step or a counter of records. So only coordinates and times are labels by default.
 """
@@ -64,6 +64,7 @@ class _Row(NamedTuple):
 
     position: int
     url: str
+    file_start: int
     value: Hashable
     """None if it is missing."""
     context: Hashable
@@ -196,7 +197,7 @@ class _Metadata:
         return {name: self._tables[name] for name in sorted(names, key=str)}
 
     def find_labels(self, names: set[Hashable]) -> set[Hashable]:
-        """Returns those of `names` that all files have, and whose values each name one index."""
+        """Returns those of `names` that all files have, and whose values identify each file."""
         return {
             name
             for name, rows in self._load_tables(names & self.variables.keys()).items()
@@ -252,17 +253,26 @@ def _find_conflicts(rows: Iterable[_Row], dimension: str) -> dict[int, str]:
 
 
 def _find_repetition(rows: Iterable[_Row], dimension: str) -> str | None:
-    """Describes a value that is missing, or that two indexes have."""
+    """Describes a missing value, or a repetition that keeps the values from identifying a file.
+
+    Files may have some values in common, as at a restart.
+    """
     first_rows: dict[Hashable, _Row] = {}
-    for row in rows:
-        if row.value is None:
-            return f"of {row.url} is missing at index {row.position} of {dimension!r}"
-        first = first_rows.setdefault((row.value, row.context), row)
-        if first.position != row.position:
-            return (
-                f"of {first.url} and {row.url} is {row.value!s:.60} at both index "
-                f"{first.position} and index {row.position} of {dimension!r}"
-            )
+    for _, group in itertools.groupby(rows, lambda row: (row.url, row.file_start)):
+        file_rows = list(group)
+        keys = tuple((row.value, row.context) for row in file_rows)
+        own_rows: dict[Hashable, _Row] = {}
+        pairs = [
+            (own_rows.setdefault(key, row), row) for key, row in zip(keys, file_rows, strict=True)
+        ]
+        for first, row in (*pairs, (first_rows.setdefault(keys, file_rows[0]), file_rows[0])):
+            if row.value is None:
+                return f"of {row.url} is missing at index {row.position} of {dimension!r}"
+            if first.position != row.position:
+                return (
+                    f"of {first.url} and {row.url} is {row.value!s:.60} at both index "
+                    f"{first.position} and index {row.position} of {dimension!r}"
+                )
     return None
 
 
@@ -292,7 +302,7 @@ def _load_rows(
         for offset, position in enumerate(_get_extent(file, dimension)):
             value = _convert_to_hashable(array[offset] if variable.ndim else array[0])
             context = units, 0 if variable.ndim else offset
-            tables[name].append(_Row(position, file.url, value, context))
+            tables[name].append(_Row(position, file.url, position - offset, value, context))
     return tables
 
 

@@ -8,6 +8,7 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
+from cep._fill_values import list_declared_fill_values
 from cep._formats import EncodedDataset
 from cep.errors import InvalidRequestError
 
@@ -44,9 +45,6 @@ def _find_missing(variable: xr.Variable, stored: NDArray[Any]) -> NDArray[np.boo
     if stored.dtype.kind not in "iuf" or "since" not in str(encoding.get("units")):
         return np.array(False)
     is_missing = np.isnan(stored)
-    is_zarr_2 = "compressors" in encoding and "serializer" not in encoding
-    for key in encoding.keys() & {"_FillValue", "missing_value"}:
-        # An array of Zarr 2 has the fill value 0 by default.
-        if not (is_zarr_2 and key == "_FillValue" and encoding[key] == 0):
-            is_missing = is_missing | np.isin(stored, encoding[key])
+    for declared in list_declared_fill_values(encoding, encoding):
+        is_missing = is_missing | np.isin(stored, declared)
     return np.asarray(is_missing)

@@ -385,3 +385,13 @@ def test_unnamed_variable(cluster: LocalCluster, tmp_path: Path, name: str) -> N
     xr.testing.assert_identical(cep.read_dataset(url), expected)
     cep.download_dataset(url, [None, "v"], output=tmp_path / "output")
     xr.testing.assert_identical(cep.open_output(tmp_path / "output"), expected)
+
+
+def test_default_fill_value_of_zarr_2_is_a_coordinate(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    options = {"zarr_format": 2, "encoding": {"x": {"_FillValue": 0}}}
+    write_zarr(xr.Dataset(coords={"x": [0, 1, 2]}), tmp_path / "a", **options)
+    url = f"{cluster.publish_path(tmp_path)}/a"
+    result = cep.read_dataset(url, sel={"x": slice(0, 1)}, mask_and_scale=False)
+    assert result.x.values.tolist() == [0, 1]

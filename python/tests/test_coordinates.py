@@ -124,6 +124,15 @@ def test_short_default_fill_value_is_valid_in_an_index(dimension: str, expected:
     assert select_values(coordinate, "channel", slice(2, None)) == expected
 
 
+@pytest.mark.parametrize(
+    "limits", [{"valid_range": [-180, 180]}, {"valid_min": 0, "valid_max": 360}]
+)
+def test_value_far_outside_the_valid_range_is_a_fill_value(limits: dict[str, object]) -> None:
+    coordinate = xr.Variable("x", [10, -999, 85, 350, -999], limits)
+    assert select_values(coordinate, "lon", slice(-20, 90)) == [10, 85, 350]
+    assert select_values(coordinate, "lon", slice(None, 50)) == [10]
+
+
 def test_nearest_value_is_no_fill_value() -> None:
     dataset = xr.Dataset(coords={"z": ("k", [5, -999, 50], {"_FillValue": -999})})
     indexes = _coordinates.find_indexes(

@@ -334,3 +334,18 @@ def test_invalid_share_index_is_refused(cluster: LocalCluster) -> None:
         read_steps(url, share_index="absent")
     with pytest.raises(cep.InvalidRequestError, match="at both index 0 and index 1"):
         read_steps(url, share_index="title")
+
+
+def test_times_may_repeat_at_a_restart_but_not_in_whole_files(cluster: LocalCluster) -> None:
+    def publish_times(times: list[list[int]]) -> str:
+        files = [
+            xr.Dataset({"step": (("time", "x"), [[step], [step]])}, {"time": item, "x": [x]})
+            for x in range(2)
+            for step, item in enumerate(times)
+        ]
+        return publish_datasets(cluster, files)
+
+    assert read_steps(publish_times([[0, 1], [1, 2]])) == [[0, 0], [0, 0], [1, 1], [1, 1]]
+    for times in ([[0, 1], [0, 1]], [[0, 0]]):
+        with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
+            read_steps(publish_times(times))
