@@ -10,6 +10,7 @@ use cep_layout::{CellId, Location, NodeId, PeerId, RangeSet, RequestId, VersionI
 use serde::{Deserialize, Serialize};
 
 use crate::cache::CacheSize;
+use crate::epoch::{Epoch, EpochRefusal};
 use crate::log::UnixSeconds;
 use crate::replication::NodeEntry;
 use crate::revocation::UnixMilliseconds;
@@ -96,6 +97,10 @@ pub struct SchedulerStatus {
 pub struct ReplicaStatus {
     pub name: String,
     pub state: ReplicaState,
+    pub epoch: Epoch,
+    /// Set while a node, client or replica refuses this replica for its epoch.
+    pub epoch_refusal: Option<EpochRefusal>,
+    /// Counted from the start of the epoch.
     pub term: u64,
     /// The name of the leader, if this replica knows it.
     pub leader: Option<String>,

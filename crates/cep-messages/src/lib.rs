@@ -5,6 +5,7 @@ pub mod cache;
 pub mod catalog;
 mod codec;
 pub mod dispatch;
+pub mod epoch;
 pub mod liveness;
 pub mod log;
 pub mod publication;

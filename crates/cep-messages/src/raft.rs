@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::epoch::Epoch;
+
 /// The index of a replica among the sorted replica names.
 pub type ReplicaId = u64;
 
@@ -27,8 +29,10 @@ pub struct ReplicaPosition {
 }
 
 /// A recovering replica's request for another replica's position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Probe {
+    /// The sender's epoch. Only a replica of that epoch replies.
+    pub epoch: Epoch,
     /// The sender's incarnation.
     pub incarnation: Incarnation,
     pub round: u64,
@@ -37,7 +41,7 @@ pub struct Probe {
 }
 
 /// The reply to a [`Probe`]. Every running replica sends one, also while it is recovering.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ProbeReply {
     pub probe: Probe,
     /// The responder's incarnation.

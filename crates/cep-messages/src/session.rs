@@ -17,6 +17,7 @@ use crate::admin::{AdminCall, AdminReply};
 use crate::cache::{CacheCommand, CacheReport};
 use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
+use crate::epoch::Epoch;
 use crate::liveness::{LivenessQuery, LivenessReply, NodeHeartbeat};
 use crate::revocation::Revocations;
 
@@ -58,6 +59,8 @@ pub enum ToScheduler {
     /// Ends a session, a series of liveness queries, or the [cancellable](Call::is_cancellable) call
     /// with this ID, which may then get no reply.
     Close(SessionKey),
+    /// The sender has seen this epoch, which does not accept the replica's, and closes the connection.
+    RefuseEpoch(Epoch),
 }
 
 /// A message from a scheduler to a peer or command.
@@ -86,6 +89,8 @@ pub type NodeAddresses = BTreeMap<NodeId, Vec<SocketAddr>>;
 /// What a replica knows about the leader of its current term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leadership {
+    /// The sender's epoch. If there is a `leader`, a majority has elected it in that epoch.
+    pub epoch: Epoch,
     pub term: u64,
     /// Whether the sender is the leader and accepts calls and sessions.
     pub is_serving: bool,

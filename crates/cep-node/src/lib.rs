@@ -19,7 +19,7 @@ use cep_layout::NodeId;
 use cep_messages::session::HolderRegistration;
 use cep_server::{Demand, RangeServer};
 use cep_session::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
-use cep_session::{Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
+use cep_session::{EpochFile, Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
 use cep_store::cache::{CacheLocation, CacheStore};
 use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
@@ -98,6 +98,9 @@ async fn serve_store(
 
     let client = SchedulerClient::with_endpoint(config, endpoint.clone())
         .with_location(options.peer.location.clone());
+    let epoch_file = EpochFile::new(&client, directory.root());
+    epoch_file.load();
+    let _epoch_task = epoch_file.start_saving();
     let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node)?;
     let cache = Cache::new(
         Demand::new(store.clone()),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use cep_layout::{NodeId, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
 use cep_messages::publication::PublicationId;
-use cep_session::{Error, ErrorKind, SchedulerClient, wait_unless_stalled};
+use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient, wait_unless_stalled};
 use cep_store::holder::{
     HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource, Scan,
     StagedPublication,
@@ -54,6 +54,7 @@ pub(crate) async fn publish(
     } = options;
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
+    EpochFile::new(client, directory.root()).load();
     let (publication, shared_directory) = (PublicationId(rand::random()), directory.clone());
     let create_marker = move || PublicationMarker::create(&shared_directory, publication);
     let mut marker = run_disk_operation(directory.root(), create_marker).await?;

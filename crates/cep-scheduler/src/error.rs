@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf};
 
 use cep_core::recovery::NoMajority;
+use cep_messages::epoch::Epoch;
 use cep_transport::{ConfigError, SchedulerAddress};
 
 use crate::raft::{RpcError, StorageError};
@@ -36,6 +37,20 @@ pub enum Error {
         replica: SchedulerAddress,
         successor_address: String,
     },
+    #[error(
+        "`cep recover` has started cluster epoch {0} without this process. Keep it stopped if another \
+         machine has taken over its name; otherwise start it again, and it catches up"
+    )]
+    Excluded(Epoch),
+    #[error("the new epoch's number would exceed the limit of {0}; check --after-epoch")]
+    EpochLimit(u64),
+    #[error(
+        "scheduler {replica}: {cause}; the new epoch may have started at others, so repeat the command"
+    )]
+    EpochIncomplete {
+        replica: SchedulerAddress,
+        cause: RpcError,
+    },
     #[error(transparent)]
     NoMajority(#[from] NoMajority),
     #[error("scheduler {replica}: {cause}")]
@@ -54,10 +69,13 @@ impl Error {
             Self::Config(_)
             | Self::Credential(_)
             | Self::UnknownReplica { .. }
+            | Self::EpochLimit(_)
             | Self::NoMajority(_) => true,
             Self::Replica { cause, .. } => cause.is_permanent(),
             Self::Storage { .. }
             | Self::Replaced { .. }
+            | Self::Excluded(_)
+            | Self::EpochIncomplete { .. }
             | Self::Listen { .. }
             | Self::Raft(_)
             | Self::LeaderThread(_)

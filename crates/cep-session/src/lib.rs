@@ -5,6 +5,7 @@ mod blocking;
 pub mod catalog;
 mod error;
 mod options;
+mod saving;
 mod scheduler_client;
 mod stall;
 mod stopwatch;
@@ -12,9 +13,10 @@ mod stopwatch;
 pub use blocking::{resume_panic, run_blocking};
 pub use error::{Error, ErrorKind};
 pub use options::{PeerOptions, PeerSettings, WaitLimits, parse_rate};
+pub use saving::save_changes;
 pub use scheduler_client::{
-    ClusterStatus, LEADER_TIMEOUT, LivenessWatcher, ReplicaEntry, SchedulerClient, Session,
-    SessionEnd, SessionEvent, describe_wrong_reply, get_cluster_status,
+    ClusterStatus, EpochFile, LEADER_TIMEOUT, LivenessWatcher, ReplicaEntry, SchedulerClient,
+    Session, SessionEnd, SessionEvent, describe_wrong_reply, get_cluster_status,
 };
 pub use stall::wait_unless_stalled;
 pub use stopwatch::Stopwatch;

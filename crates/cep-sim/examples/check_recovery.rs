@@ -22,6 +22,9 @@ struct Arguments {
     /// Interleave the first probe round too, and hold back one reply.
     #[arg(long)]
     full_probing: bool,
+    /// Let the operator start one new epoch.
+    #[arg(long)]
+    new_epoch: bool,
     #[arg(long, default_value_t = 8)]
     threads: usize,
 }
@@ -42,6 +45,7 @@ fn main() -> ExitCode {
         restart_count: arguments.restarts,
         round_count: arguments.rounds,
         has_full_probing: arguments.full_probing,
+        has_new_epoch: arguments.new_epoch,
     };
     let model = RecoveryModel {
         rule: arguments.rule,

@@ -13,46 +13,48 @@
 //!
 //! The replica then accepts entries of the bound's term or later, and votes only in later terms
 //! and only for a log that is at least the bound's. It need not hold that log itself.
+//!
+//! When replicas cannot return, the operator starts a new *epoch* with a majority of running
+//! processes, its *members*. They wait only for each other, and raise their votes above all terms of
+//! earlier epochs, so each entry of the new epoch is more recent than any log that it has abandoned.
+//! Replicas exchange probes, votes and entries only within one epoch. Every other process, also that
+//! of a member after a restart, joins it by obtaining a bound in it.
+//!
 //! `cep-sim` checks this state machine exhaustively.
 
+mod epoch;
 mod history;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cep_messages::epoch::Epoch;
 use cep_messages::raft::{Incarnation, LogPosition, Probe, ProbeReply, ReplicaId, ReplicaPosition};
 
+pub use epoch::{EpochRecord, NoMajority, check_majority, choose_epoch_number};
 pub use history::{History, TermMarker};
 
-/// An override would leave too few replicas to elect a leader.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("only {remaining_count} of {replica_count} replicas would remain; a majority is required")]
-pub struct NoMajority {
-    pub remaining_count: usize,
-    pub replica_count: usize,
-}
-
-/// Fails unless `remaining_count` replicas are a majority of `replica_count`.
-pub fn check_majority(remaining_count: usize, replica_count: usize) -> Result<(), NoMajority> {
-    let error = NoMajority {
-        remaining_count,
-        replica_count,
-    };
-    (remaining_count > replica_count / 2)
-        .then_some(())
-        .ok_or(error)
+/// What a replica must do after it has heard of an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochAction {
+    /// The epoch is not later than its own, or may have given its name to another machine.
+    Ignore,
+    /// Store the record, and raise the vote to the epoch's first term.
+    Adopt,
+    /// Stop taking part in Raft. The epoch has started without this process, which has a bound of an
+    /// earlier one.
+    Stop,
 }
 
 /// The recovery state of one incarnation of a replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
     incarnation: Incarnation,
+    epoch: Epoch,
     all_peers: BTreeSet<ReplicaId>,
     /// The replicas that must reply in every round.
     peers: BTreeSet<ReplicaId>,
-    /// The excluded peers that have since shown the same history as the other replicas.
-    returned_peers: BTreeSet<ReplicaId>,
     round: u64,
     /// The incarnations that have replied in the current round.
     incarnations: BTreeMap<ReplicaId, Incarnation>,
@@ -65,14 +67,14 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    /// Starts the recovery of a replica. `peers` are all other replicas.
-    pub fn new(incarnation: Incarnation, peers: BTreeSet<ReplicaId>) -> Self {
+    /// Starts the recovery of a replica that has stored `epoch`. `peers` are all other replicas.
+    pub fn new(incarnation: Incarnation, epoch: Epoch, peers: BTreeSet<ReplicaId>) -> Self {
         Self {
             incarnation,
+            epoch,
             all_peers: peers.clone(),
             bound: peers.is_empty().then(ReplicaPosition::default),
             peers,
-            returned_peers: BTreeSet::new(),
             round: 0,
             incarnations: BTreeMap::new(),
             highest: ReplicaPosition::default(),
@@ -81,12 +83,17 @@ impl Recovery {
         }
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// Returns the probe to send repeatedly to every peer, or `None` once the log has caught up.
     ///
     /// Rounds continue after the first bound, and may lower its log position. Otherwise an
     /// uncommitted entry that no replica holds any more would block every election.
     pub fn get_probe(&self) -> Option<Probe> {
         (!self.has_caught_up).then_some(Probe {
+            epoch: self.epoch,
             incarnation: self.incarnation,
             round: self.round,
             requests_commit: self.bound.is_none(),
@@ -96,7 +103,10 @@ impl Recovery {
     /// Returns the bound. Before it takes part in Raft, the replica must raise its vote to the
     /// bound's term.
     pub fn get_bound(&self) -> Option<ReplicaPosition> {
-        self.bound
+        self.bound.map(|bound| ReplicaPosition {
+            term: bound.term.max(self.epoch.get_first_term()),
+            ..bound
+        })
     }
 
     /// Returns the peers that have not replied in the current round.
@@ -107,20 +117,14 @@ impl Recovery {
             .filter(|&peer| self.is_awaited(peer))
     }
 
-    /// Returns whether an override has excluded `peer`.
+    /// Returns whether this process is a member of its epoch, and `peer` is none.
     pub fn is_excluded(&self, peer: ReplicaId) -> bool {
         !self.peers.contains(&peer)
     }
 
-    /// Returns whether `peer` may lead this replica. A log that has not caught up cannot show that
-    /// the log of an excluded peer has diverged.
-    pub fn allows_leader(&self, peer: ReplicaId) -> bool {
-        self.has_caught_up || !self.is_excluded(peer) || self.returned_peers.contains(&peer)
-    }
-
     /// Returns whether this replica may vote for `candidate`, which may be itself.
     pub fn allows_vote(&self, candidate: ReplicaPosition) -> bool {
-        self.bound.is_some_and(|bound| {
+        self.get_bound().is_some_and(|bound| {
             candidate.term > bound.term && candidate.last_log >= bound.last_log
         })
     }
@@ -129,12 +133,10 @@ impl Recovery {
     ///
     /// Unless it has a commit, its history must agree with those of all peers that are not excluded.
     pub fn handle_reply(&mut self, peer: ReplicaId, reply: ProbeReply) {
-        if reply.probe.incarnation != self.incarnation || self.has_caught_up {
+        let is_own_probe =
+            reply.probe.incarnation == self.incarnation && reply.probe.epoch == self.epoch;
+        if !is_own_probe || self.has_caught_up {
             return;
-        }
-        // Without a bound or a commit, the history that contradicts it may not have arrived yet.
-        if self.is_excluded(peer) && (self.bound.is_some() || reply.committed.is_some()) {
-            self.returned_peers.insert(peer);
         }
         // With a bound, this replica accepts entries and may itself be part of the commit quorum.
         if let (Some(last_log), None) = (reply.committed, self.bound) {
@@ -160,19 +162,34 @@ impl Recovery {
         }
     }
 
-    /// The operator's override: stops waiting for `excluded`. It replaces earlier overrides if no
-    /// majority would remain with them.
+    /// Handles the `record` of the operator's command or of a peer, at the replica `own_id`.
+    /// `is_inbound` if the sender has connected to this replica.
     ///
-    /// If this replica's disk is old, an entry that only excluded replicas hold can be lost.
-    pub fn exclude_peers(&mut self, excluded: &BTreeSet<ReplicaId>) -> Result<(), NoMajority> {
-        let subtract = |peers: &BTreeSet<_>| {
-            let remaining = peers - excluded;
-            check_majority(remaining.len() + 1, self.all_peers.len() + 1).map(|()| remaining)
-        };
-        self.peers = subtract(&self.peers).or_else(|_| subtract(&self.all_peers))?;
-        self.returned_peers.clear();
+    /// If a member's disk is old, an entry that only other replicas hold can be lost.
+    pub fn handle_epoch(
+        &mut self,
+        own_id: ReplicaId,
+        record: &EpochRecord,
+        is_inbound: bool,
+    ) -> EpochAction {
+        let is_member = record.members.get(&own_id) == Some(&self.incarnation);
+        if record.epoch.number <= self.epoch.number {
+            return EpochAction::Ignore;
+        }
+        if !is_member && self.bound.is_some() {
+            return EpochAction::Stop;
+        }
+        // No replica of the epoch connects to the machines that a rebuild has replaced. They can be a
+        // majority, and nodes would accept their leader if they joined.
+        if !is_member && !is_inbound {
+            return EpochAction::Ignore;
+        }
+        self.epoch = record.epoch;
+        self.peers.clone_from(&self.all_peers);
+        self.peers
+            .retain(|peer| !is_member || record.members.contains_key(peer));
         self.discard_replies();
-        Ok(())
+        EpochAction::Adopt
     }
 
     /// Makes the next bound need two rounds of probes that are sent after this call.

@@ -1,5 +1,7 @@
 //! The bounds that a restarted replica obtains from its probes.
 
+use cep_messages::epoch::{MAX_EPOCH_NUMBER, TERMS_PER_EPOCH};
+
 use super::*;
 
 const INCARNATION: Incarnation = 77;
@@ -13,7 +15,7 @@ fn create_position(term: u64, log_term: u64, index: u64) -> ReplicaPosition {
 }
 
 fn create_recovery() -> Recovery {
-    Recovery::new(INCARNATION, BTreeSet::from([1, 2]))
+    Recovery::new(INCARNATION, Epoch::default(), BTreeSet::from([1, 2]))
 }
 
 fn create_reply(recovery: &Recovery, position: ReplicaPosition) -> ProbeReply {
@@ -94,47 +96,85 @@ fn a_later_round_lowers_a_bound_whose_entry_has_disappeared() {
     assert_eq!(recovery.get_bound(), Some(create_position(2, 2, 7)));
 }
 
-#[test]
-fn the_override_needs_a_majority_and_still_uses_the_remaining_peers() {
-    let mut recovery = create_recovery();
-    assert!(recovery.exclude_peers(&BTreeSet::from([1, 2])).is_err());
-    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
-    let position = create_position(4, 4, 4);
-    run_round(&mut recovery, &[position]);
-    run_round(&mut recovery, &[position]);
-    assert_eq!(recovery.get_bound(), Some(position));
+/// Returns an epoch whose members are replica 0 with `incarnation`, and `peer`.
+fn create_record(number: u64, incarnation: Incarnation, peer: ReplicaId) -> EpochRecord {
+    EpochRecord {
+        epoch: Epoch { number, nonce: 5 },
+        members: BTreeMap::from([(0, incarnation), (peer, 0)]),
+    }
 }
 
 #[test]
-fn a_later_override_can_wait_for_a_peer_that_an_earlier_one_excluded() {
+fn a_member_waits_only_for_members_and_votes_only_in_the_terms_of_its_epoch() {
     let mut recovery = create_recovery();
-    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
-    recovery.exclude_peers(&BTreeSet::from([1])).unwrap();
-    assert_eq!(Vec::from_iter(recovery.get_awaited_peers()), [2]);
-}
-
-#[test]
-fn an_excluded_peer_cannot_lead_before_the_log_has_caught_up() {
-    let mut recovery = create_recovery();
-    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
-    let position = create_position(4, 4, 4);
-    run_round(&mut recovery, &[position]);
-    run_round(&mut recovery, &[position]);
-    assert!(recovery.allows_leader(1) && !recovery.allows_leader(2));
-    recovery.handle_local_log(position.last_log);
-    assert!(recovery.allows_leader(2));
-}
-
-#[test]
-fn an_excluded_peer_can_lead_once_it_agrees_with_the_peers_of_the_bound() {
-    let mut recovery = create_recovery();
-    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
     let position = create_position(4, 4, 4);
     run_round(&mut recovery, &[position; 2]);
+    let action = recovery.handle_epoch(0, &create_record(1, INCARNATION, 1), true);
+    assert_eq!(action, EpochAction::Adopt);
     run_round(&mut recovery, &[position]);
-    assert!(!recovery.allows_leader(2));
-    run_round(&mut recovery, &[position; 2]);
-    assert!(recovery.allows_leader(2));
-    recovery.exclude_peers(&BTreeSet::from([2])).unwrap();
-    assert!(!recovery.allows_leader(2));
+    assert_eq!(recovery.get_bound(), None);
+    run_round(&mut recovery, &[position]);
+    let expected = create_position(TERMS_PER_EPOCH, 4, 4);
+    assert_eq!(recovery.get_bound(), Some(expected));
+    assert!(!recovery.allows_vote(create_position(99, 99, 99)));
+    assert!(recovery.allows_vote(create_position(TERMS_PER_EPOCH + 1, 4, 4)));
+}
+
+#[test]
+fn each_later_epoch_replaces_the_awaited_peers() {
+    let mut recovery = create_recovery();
+    for (record, expected) in [
+        (create_record(1, INCARNATION, 1), &[1][..]),
+        (create_record(3, INCARNATION, 2), &[2]),
+        (create_record(3, INCARNATION, 1), &[2]),
+        (create_record(2, INCARNATION, 1), &[2]),
+        (create_record(4, INCARNATION + 1, 1), &[1, 2]),
+    ] {
+        recovery.handle_epoch(0, &record, true);
+        assert_eq!(Vec::from_iter(recovery.get_awaited_peers()), expected);
+    }
+}
+
+#[test]
+fn a_process_with_a_bound_continues_only_as_a_member() {
+    let mut recovery = create_recovery();
+    for _ in 0..2 {
+        run_round(&mut recovery, &[create_position(4, 4, 4); 2]);
+    }
+    let action = recovery.handle_epoch(0, &create_record(1, INCARNATION + 1, 1), true);
+    assert_eq!((action, recovery.epoch().number), (EpochAction::Stop, 0));
+    let action = recovery.handle_epoch(0, &create_record(1, INCARNATION, 1), true);
+    assert_eq!((action, recovery.epoch().number), (EpochAction::Adopt, 1));
+}
+
+#[test]
+fn another_process_than_a_member_joins_only_if_the_epoch_connects_to_it() {
+    let (mut recovery, record) = (create_recovery(), create_record(1, INCARNATION + 1, 1));
+    let action = recovery.handle_epoch(0, &record, false);
+    assert_eq!((action, recovery.epoch().number), (EpochAction::Ignore, 0));
+    assert_eq!(recovery.handle_epoch(0, &record, true), EpochAction::Adopt);
+}
+
+#[test]
+fn a_commit_of_an_earlier_epoch_yields_no_bound() {
+    let mut recovery = create_recovery();
+    let mut reply = create_reply(&recovery, create_position(3, 3, 12));
+    reply.committed = Some(reply.position.last_log);
+    recovery.handle_epoch(0, &create_record(1, INCARNATION, 1), true);
+    recovery.handle_reply(2, reply);
+    assert_eq!(recovery.get_bound(), None);
+}
+
+#[test]
+fn an_epoch_number_exceeds_the_known_terms_whatever_the_clock() {
+    let term = 50 * TERMS_PER_EPOCH + 7;
+    assert_eq!(choose_epoch_number(term, 0), Some(51));
+    assert_eq!(choose_epoch_number(term, 60), Some(60));
+    let number = choose_epoch_number(term, u64::MAX).unwrap();
+    let next_number = choose_epoch_number(number * TERMS_PER_EPOCH, u64::MAX);
+    assert_eq!(next_number, Some(number + 1));
+    assert_eq!(
+        choose_epoch_number(MAX_EPOCH_NUMBER * TERMS_PER_EPOCH, 0),
+        None
+    );
 }

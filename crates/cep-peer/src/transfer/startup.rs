@@ -10,9 +10,12 @@ use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
 use cep_server::RangeServer;
 use cep_session::address::{bind_worker_listener, find_advertised_ip};
-use cep_session::{Error, ErrorKind, SchedulerClient};
-use cep_store::worker::{Cancellation, OutputForm, OutputLock, StoredRequest, WorkerStore};
+use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient};
+use cep_store::worker::{
+    Cancellation, OutputForm, OutputLock, StoredRequest, WorkerStore, get_state_directory,
+};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
@@ -36,6 +39,8 @@ pub(super) struct Started {
     pub attachment: Option<Attachment>,
     /// Whether a leader has acknowledged the request in an earlier run.
     pub was_acknowledged: bool,
+    /// Stores later cluster epochs in the state directory.
+    pub _epoch_task: Option<AbortOnDropHandle<()>>,
 }
 
 /// The store of a request, or the end of a rerun that needs no cluster.
@@ -76,18 +81,23 @@ pub(super) async fn start(
     store_cell.store.get_or_init(|| store.clone());
     let layout = query.layout.clone();
     let request_id = store.get_request_id();
-    let (was_acknowledged, saved_segments) = match request.destination.clone() {
+    let (was_acknowledged, saved_segments, epoch_file) = match request.destination.clone() {
         Destination::Path { path, .. } => {
+            let client = client.clone();
             let load = move || {
+                let epoch_file = get_epoch_file(&client, &path);
+                // A short transfer could end before the task below, which also repeats a failure.
+                let _ = epoch_file.as_ref().map(EpochFile::save);
                 let segments = (!has_leader).then(|| HeldSegments::load(&path));
                 (
                     Holders::load(&path, request_id).is_some(),
                     segments.flatten(),
+                    epoch_file,
                 )
             };
             wait.wait_for_disk(load).await?
         }
-        Destination::Memory | Destination::Stream(_) => (false, None),
+        Destination::Memory | Destination::Stream(_) => (false, None, None),
     };
     let runtime = select_runtime(layout.requested_bytes());
     let (receiver, events) = Receiver::new(
@@ -145,7 +155,12 @@ pub(super) async fn start(
         store,
         attachment: Some(attachment),
         was_acknowledged,
+        _epoch_task: epoch_file.map(EpochFile::start_saving),
     }))
+}
+
+fn get_epoch_file(client: &SchedulerClient, output: &Path) -> Option<EpochFile> {
+    Some(EpochFile::new(client, &get_state_directory(output).ok()?))
 }
 
 /// Resolves the request and opens its store, for the credential named `owner`.
@@ -180,7 +195,14 @@ async fn open_store(
     let key = request.query.compute_key(client, titles);
     let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
     let shared_cancellation = cancellation.clone();
-    let acquire = move || lock_output(&output, overwrite, key, &name, shared_cancellation);
+    let shared_client = client.clone();
+    let acquire = move || {
+        lock_output(&output, overwrite, key, &name, shared_cancellation).inspect(|_| {
+            get_epoch_file(&shared_client, &output)
+                .iter()
+                .for_each(EpochFile::load)
+        })
+    };
     let LockedOutput {
         lock,
         previous,
@@ -324,6 +346,7 @@ async fn verify_offline(
             store: Arc::new(store),
             attachment: None,
             was_acknowledged: true,
+            _epoch_task: None,
         }))
     } else {
         wait.wait_for_disk(move || drop(store)).await?;

@@ -51,6 +51,8 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
             peers: Vec::new(),
             name: "first".to_owned(),
             state,
+            epoch: Default::default(),
+            epoch_refusal: None,
             term: 3,
             leader: is_leader.then(|| "first".to_owned()),
             applied_index: 11,

@@ -1,6 +1,6 @@
 //! The state of a replica that exists before openraft starts, and that its network layer uses.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -14,6 +14,7 @@ use tokio::sync::{Notify, RwLock, watch};
 
 use super::{
     contact::ContactHistory,
+    epoch::EpochTracker,
     network::{PeerClient, Refusal},
     storage::Storage,
     types::{TypeConfig, encode_term, get_log_position},
@@ -28,6 +29,7 @@ pub(super) struct ReplicaContext {
     pub storage: Arc<Storage>,
     pub peers: BTreeMap<ReplicaId, PeerClient>,
     pub recovery: watch::Sender<Recovery>,
+    pub epochs: Arc<EpochTracker>,
     /// The peers whose latest reply to a probe had a history that diverges from this replica's.
     pub diverged_peers: Mutex<BTreeMap<ReplicaId, History>>,
     pub contacts: Mutex<ContactHistory>,
@@ -49,20 +51,23 @@ impl ReplicaContext {
     ) -> Self {
         let own_address = replicas[id as usize].clone();
         let storage = Arc::new(storage);
+        let others = || ((0..).zip(replicas)).filter(|&(peer, _)| peer != id);
+        let (incarnation, epoch) = (rand::random(), storage.log.get_epoch_record().epoch);
+        let peer_ids = others().map(|(peer, _)| peer).collect();
+        let recovery = watch::Sender::new(Recovery::new(incarnation, epoch, peer_ids));
+        let epochs = Arc::new(EpochTracker::new(id, recovery.clone(), storage.log.clone()));
         let create_client = |target: &SchedulerAddress| {
             PeerClient::new(
                 endpoint.clone(),
                 storage.clone(),
+                epochs.clone(),
                 own_address.clone(),
                 target.clone(),
             )
         };
-        let peers: BTreeMap<_, _> = ((0..).zip(replicas))
-            .filter(|&(peer, _)| peer != id)
+        let peers = others()
             .map(|(peer, target)| (peer, create_client(target)))
             .collect();
-        let incarnation = rand::random();
-        let recovery = Recovery::new(incarnation, peers.keys().copied().collect());
         Self {
             id,
             incarnation,
@@ -71,7 +76,8 @@ impl ReplicaContext {
             storage,
             peers,
             diverged_peers: Mutex::default(),
-            recovery: watch::Sender::new(recovery),
+            recovery,
+            epochs,
             contacts: Mutex::new(ContactHistory::new(Instant::now())),
             syncing_votes: RwLock::default(),
             snapshot_request: Notify::new(),
@@ -135,14 +141,7 @@ impl ReplicaContext {
         if history.diverges_from(&self.storage.get_history()) {
             return Err(Refusal::Diverged);
         }
-        self.check_not_excluded(request.vote.leader_id.node_id)?;
         self.check_vote(request)
-    }
-
-    /// Refuses `peer` as a candidate or leader while the operator's override excludes it.
-    pub fn check_not_excluded(&self, peer: ReplicaId) -> Result<(), Refusal> {
-        let is_allowed = self.recovery.borrow().allows_leader(peer);
-        is_allowed.then_some(()).ok_or(Refusal::Recovering)
     }
 
     /// Refuses to send or accept entries and heartbeats while the disk is blocked. Followers then
@@ -151,21 +150,6 @@ impl ReplicaContext {
         if self.storage.is_disk_blocked() {
             return Err(Refusal::from_failure("its disk is blocked"));
         }
-        Ok(())
-    }
-
-    /// Applies the operator's override.
-    pub fn exclude_replicas(&self, names: &[String]) -> Result<(), Refusal> {
-        let excluded: Result<BTreeSet<_>, _> =
-            names.iter().map(|name| self.find_peer(name)).collect();
-        let (excluded, mut result) = (excluded?, Ok(()));
-        self.recovery
-            .send_modify(|recovery| result = recovery.exclude_peers(&excluded));
-        result.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        tracing::warn!(
-            ?names,
-            "operator override: recovering without these replicas"
-        );
         Ok(())
     }
 }

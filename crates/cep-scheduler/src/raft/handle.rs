@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cep_core::state::ClusterState;
 use cep_messages::{
     admin::{ReplicaState, ReplicaStatus},
+    epoch::Epoch,
     log::{Command, CommandResult, LeaderAge},
     session::{CallError, Leadership},
 };
@@ -166,7 +167,9 @@ impl RaftHandle {
         ReplicaStatus {
             name: context.own_address.name.clone(),
             state,
-            term: leadership.term,
+            epoch: leadership.epoch,
+            epoch_refusal: context.epochs.get_refusal(),
+            term: leadership.epoch.get_relative_term(leadership.term),
             leader: leadership.leader,
             applied_index: *self.0.applied_index.borrow(),
             awaited_replicas: awaited_peers.iter().filter_map(get_name).collect(),
@@ -182,6 +185,11 @@ impl RaftHandle {
         peers.any(|peer| peer.get_credential_name().as_deref() == Some(name))
             || state_machine
                 .read(|state| state.credential_names.values().any(|known| known == name))
+    }
+
+    /// Notes for the status that `peer` refuses this replica, because it has seen `epoch`.
+    pub fn record_epoch_refusal(&self, peer: &str, epoch: Epoch) {
+        self.0.context.epochs.record_refusal(peer, epoch);
     }
 
     /// Tells the other replicas the address of this one's status page.

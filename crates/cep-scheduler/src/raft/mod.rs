@@ -5,6 +5,7 @@
 
 mod contact;
 mod context;
+mod epoch;
 mod handle;
 mod metadata;
 mod monitor;
@@ -33,7 +34,7 @@ use self::{
 pub use self::{
     handle::RaftHandle,
     network::{Refusal, RpcError},
-    operator::{force_recovery, query_revocations, replace_replica},
+    operator::{query_revocations, replace_replica, start_epoch},
     storage::{FormatError, StorageError},
 };
 use crate::Error;

@@ -98,6 +98,9 @@ fn derive_leadership(
 ) -> Leadership {
     let context = &replica.context;
     let term = encode_term(&metrics.vote.leader_id);
+    let epoch = context.epochs.get_epoch();
+    // Peers adopt the epoch of an announced leader, so a majority must have elected it in that epoch.
+    let has_contact = has_contact && term >= epoch.get_first_term();
     // Only proposals wait until the marker is committed.
     let is_serving = metrics.state.is_leader()
         && has_contact
@@ -111,6 +114,7 @@ fn derive_leadership(
         }
     });
     Leadership {
+        epoch,
         term,
         is_serving,
         leader: leader.and_then(|leader| context.get_name(leader)),

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use cep_core::recovery::History;
+use cep_core::recovery::{EpochRecord, History, check_majority, choose_epoch_number};
+use cep_messages::epoch::{Epoch, MAX_EPOCH_NUMBER, TERMS_PER_EPOCH};
+use cep_messages::raft::Incarnation;
 use cep_messages::revocation::Revocations;
-use cep_transport::{Config, Endpoint, Role, SchedulerAddress};
+use cep_transport::{Config, Endpoint, Role, SchedulerAddress, get_unix_milliseconds};
 use futures_util::future::{join_all, select_all};
 
 use super::{
@@ -19,34 +21,69 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Makes every other replica finish its recovery without the replicas named in `excluded`.
+/// Starts a new epoch with all replicas but those named in `excluded`, and returns it. Its number
+/// exceeds `after_epoch` and the epochs of those replicas.
 ///
-/// If one of those replicas has an old or empty disk, this can lose acknowledged publications and
-/// requests that only the excluded replicas hold. The override lasts until a replica restarts.
-pub async fn force_recovery(config: &Config, excluded: &[String]) -> Result<(), Error> {
+/// If one of them has an old or empty disk, this can lose acknowledged publications and requests that
+/// only other machines hold. A call that has failed may have taken effect, and can be repeated.
+pub async fn start_epoch(
+    config: &Config,
+    excluded: &[String],
+    after_epoch: u64,
+) -> Result<Epoch, Error> {
     config.require_role(Role::Scheduler, "overriding recovery")?;
+    let replicas = super::sort_replicas(config);
     for name in excluded {
-        super::find_replica(&config.schedulers, name)?;
+        super::find_replica(&replicas, name)?;
     }
-    let remaining: Vec<_> = config
-        .schedulers
-        .iter()
-        .filter(|replica| !excluded.contains(&replica.name))
-        .collect();
-    cep_core::recovery::check_majority(remaining.len(), config.schedulers.len())?;
+    let members = Vec::from_iter(
+        (0..)
+            .zip(&replicas)
+            .filter(|(_, replica)| !excluded.contains(&replica.name)),
+    );
+    check_majority(members.len(), replicas.len())?;
     let endpoint = Endpoint::new(config)?;
-    let request = Request::ExcludeReplicas(excluded.to_vec());
+    let (mut record, mut connections) = (EpochRecord::default(), Vec::new());
+    let mut highest_term = after_epoch.saturating_mul(TERMS_PER_EPOCH);
     // A replica that is down must fail the command before any other has applied it.
-    let mut connections = Vec::new();
-    for &replica in &remaining {
-        let result = connect_replica(config, &endpoint, replica).await;
-        connections.push(result.map_err(|cause| Error::from_replica(replica, cause))?);
+    for (id, replica) in members {
+        let result = describe_member(config, &endpoint, replica).await;
+        let (connection, incarnation, term) =
+            result.map_err(|cause| Error::from_replica(replica, cause))?;
+        record.members.insert(id, incarnation);
+        highest_term = highest_term.max(term);
+        connections.push((replica, connection));
     }
-    for (replica, mut connection) in remaining.into_iter().zip(connections) {
+    let number = choose_epoch_number(highest_term, get_unix_milliseconds() / 1000);
+    let epoch = Epoch {
+        number: number.ok_or(Error::EpochLimit(MAX_EPOCH_NUMBER))?,
+        nonce: rand::random(),
+    };
+    let request = Request::StartEpoch(EpochRecord { epoch, ..record });
+    for (replica, mut connection) in connections {
         let result = connection.call(&request, COMMAND_TIMEOUT).await;
-        result.map_err(|cause| Error::from_replica(replica, cause))?;
+        result.map_err(|cause| Error::EpochIncomplete {
+            replica: replica.clone(),
+            cause,
+        })?;
     }
-    Ok(())
+    Ok(epoch)
+}
+
+/// Returns a connection to `replica`, its incarnation and its term.
+async fn describe_member(
+    config: &Config,
+    endpoint: &Endpoint,
+    replica: &SchedulerAddress,
+) -> Result<(RpcConnection, Incarnation, u64), RpcError> {
+    let mut connection = connect_replica(config, endpoint, replica).await?;
+    match connection
+        .call(&Request::DescribeMember, COMMAND_TIMEOUT)
+        .await?
+    {
+        Response::Member { incarnation, term } => Ok((connection, incarnation, term)),
+        _ => Err(RpcError::UnexpectedResponse),
+    }
 }
 
 /// Commits a new address for a stopped replica. Its successor starts there with an empty disk.
@@ -114,6 +151,7 @@ async fn connect_replica(
         sender: None,
         target_name: replica.name.clone(),
         replica_names: replicas.into_iter().map(|replica| replica.name).collect(),
+        epoch_record: EpochRecord::default(),
         metadata: ClusterMetadata::default(),
         history: History::default(),
     };

@@ -83,6 +83,7 @@ pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
             continue;
         }
         let probe = Probe {
+            epoch: context.epochs.get_epoch(),
             incarnation: context.incarnation,
             round: 0,
             requests_commit,
@@ -158,7 +159,11 @@ async fn probe_peer(
 ) -> io::Result<()> {
     while let Some(probe) = get_probe(context) {
         if let Some(result) = send_probe(client, probe).await {
-            handle_reply(context, peer, result, &mut *histories.lock().await).await?;
+            let mut histories = histories.lock().await;
+            // A leader of an earlier epoch must not make this replica replace its log.
+            if probe.epoch == context.epochs.get_epoch() {
+                handle_reply(context, peer, result, &mut histories).await?;
+            }
         } else {
             context.diverged_peers.lock().remove(&peer);
         }

@@ -61,6 +61,7 @@ pub(super) async fn confirm_move(
         )));
     }
     let request = &Request::Probe(Probe {
+        epoch: context.epochs.get_epoch(),
         incarnation: context.incarnation,
         round: 0,
         requests_commit: false,

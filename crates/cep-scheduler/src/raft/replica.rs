@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use cep_core::recovery::EpochRecord;
 use cep_messages::{
     raft::{LogPosition, Probe, ProbeReply, ReplicaPosition},
     session::Leadership,
@@ -30,6 +31,8 @@ const ELECTION_TIMEOUT_MS: std::ops::Range<u64> = 300..600;
 const RETAINED_ENTRY_COUNT: u64 = 64;
 /// How long a leader tries to commit an entry for a recovery probe.
 const PROBE_COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval at which the operator's command checks that the vote has been raised.
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long an inbound request waits for recovery to end before it is refused.
 const RECOVERY_WAIT: Duration = Duration::from_millis(250);
 
@@ -46,15 +49,18 @@ pub(super) struct Replica {
 impl Replica {
     pub fn new(context: ReplicaContext) -> Self {
         Self {
+            leadership: watch::Sender::new(Leadership {
+                epoch: context.epochs.get_epoch(),
+                ..Leadership::default()
+            }),
             context: Arc::new(context),
             raft: SetOnce::new(),
-            leadership: watch::Sender::default(),
             role_changed_at: std::time::Instant::now().into(),
             applied_index: watch::Sender::default(),
         }
     }
 
-    /// Runs until openraft stops on a storage error, or this replica has been replaced.
+    /// Runs until openraft stops on a storage error, or this replica has been replaced or excluded.
     pub async fn run(&self, snapshot_threshold_bytes: u64) -> Result<Infallible, Error> {
         let (context, peers) = (&self.context, &self.context.peers);
         let probing = async {
@@ -74,6 +80,7 @@ impl Replica {
                 error = monitor::publish_changes(self, &raft) => Err(error),
                 never = monitor::commit_identifiers(self, &raft) => Ok(never),
                 never = monitor::commit_credential_names(self, &raft) => Ok(never),
+                error = context.epochs.raise_votes(&raft) => Err(error),
                 error = wait_until_superseded(self) => Err(error),
                 never = monitor::schedule_snapshots(self, &raft, snapshot_threshold_bytes) => Ok(never),
             }
@@ -82,6 +89,7 @@ impl Replica {
             result = probing => result,
             never = fetching => Ok(never),
             error = wait_for_replacement(context) => Err(error),
+            error = context.epochs.wait_for_exclusion() => Err(error),
             result = consensus => result,
         }
     }
@@ -89,7 +97,14 @@ impl Replica {
     async fn wait_for_bound(&self) -> ReplicaPosition {
         let mut recovery = self.context.recovery.subscribe();
         loop {
-            if let Some(bound) = recovery.borrow_and_update().get_bound() {
+            let (epoch, bound) = {
+                let recovery = recovery.borrow_and_update();
+                (recovery.epoch(), recovery.get_bound())
+            };
+            (self.leadership).send_if_modified(|leadership| {
+                std::mem::replace(&mut leadership.epoch, epoch) != epoch
+            });
+            if let Some(bound) = bound {
                 return bound;
             }
             recovery
@@ -159,6 +174,20 @@ impl Replica {
             position: self.context.storage.log.get_position(),
             committed: committed.filter(|position| position.term == marked_term),
         }
+    }
+
+    /// Executes the operator's command, and returns once this replica has left its earlier epoch durably.
+    pub async fn start_epoch(&self, record: &EpochRecord) -> Result<(), Refusal> {
+        let context = &self.context;
+        if record.members.get(&context.id) != Some(&context.incarnation) {
+            return Err(Refusal::from_failure("it has restarted during the command"));
+        }
+        context.epochs.handle_record("the operator", record, true)?;
+        while self.raft.initialized() && !context.epochs.is_vote_raised() {
+            tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
+        }
+        let result = context.storage.log.wait_until_durable().await;
+        result.map_err(Refusal::from_failure)
     }
 
     /// Commits the new address of a stopped replica. Its old address is refused from then on.

@@ -189,6 +189,15 @@ async fn read_messages(
                 let reply = liveness.answer_query(&watches.complete_query(key, query)?);
                 client.send(FromScheduler::Liveness(key, reply));
             }
+            ToScheduler::RefuseEpoch(epoch) => {
+                let peer = format!(
+                    "{} {:?} at {}",
+                    client.identity.role,
+                    client.identity.name,
+                    client.address.ip()
+                );
+                sessions.0.raft.record_epoch_refusal(&peer, epoch);
+            }
             ToScheduler::Close(key) => {
                 table.close_session(key);
                 watches.remove_watch(key);

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::epoch::KnownEpoch;
 use super::link::start_session_tls;
 
 /// How long an address is tried before the next. A replaced replica may still answer for a moment.
@@ -51,6 +52,7 @@ pub(super) struct ReplicaConnection {
 pub struct ReplicaAddresses {
     endpoint: Endpoint,
     configured: Vec<SchedulerAddress>,
+    known_epoch: KnownEpoch,
     /// The latest announcement of each replica.
     announcements: watch::Sender<Vec<Leadership>>,
     /// For each replica, the start of the first attempt since its last direct connection.
@@ -67,6 +69,7 @@ impl ReplicaAddresses {
     pub fn new(endpoint: Endpoint, configured: Vec<SchedulerAddress>) -> Self {
         Self {
             endpoint,
+            known_epoch: KnownEpoch::default(),
             announcements: watch::Sender::new(vec![Leadership::default(); configured.len()]),
             unreachable_since: Mutex::new(vec![None; configured.len()]),
             was_tunneled: Mutex::new(vec![false; configured.len()]),
@@ -82,6 +85,10 @@ impl ReplicaAddresses {
 
     pub fn configured(&self) -> &[SchedulerAddress] {
         &self.configured
+    }
+
+    pub(super) fn known_epoch(&self) -> &KnownEpoch {
+        &self.known_epoch
     }
 
     /// Adopts the addresses that the replica `index` has announced.

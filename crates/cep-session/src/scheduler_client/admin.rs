@@ -64,6 +64,7 @@ pub async fn get_cluster_status(config: &Config) -> Result<ClusterStatus, Error>
     let is_leader = |status: &SchedulerStatus| status.replica.state == ReplicaState::Leader;
     let best = results.iter().flatten().max_by_key(|status| {
         (
+            status.replica.epoch.number,
             is_leader(status).then_some(status.replica.term),
             status.replica.applied_index,
             status.overview.is_known(),

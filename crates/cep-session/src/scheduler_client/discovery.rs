@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_messages::epoch::Epoch;
 use cep_messages::session::Leadership;
 use cep_transport::SchedulerAddress;
 use tokio::sync::{mpsc, watch};
@@ -17,6 +18,7 @@ use crate::Error;
 /// A link to the serving leader of one term.
 pub(super) struct LeaderLink {
     pub link: Arc<Link>,
+    pub epoch: Epoch,
     term: u64,
     pub found_at: Instant,
 }
@@ -164,26 +166,30 @@ impl Discovery {
         self.observations[index] = Some(observation);
     }
 
-    fn get_leader(&self) -> Option<(&Arc<Link>, u64)> {
-        let (index, term) = self.locator.get_leader()?;
+    fn get_leader(&self) -> Option<(&Arc<Link>, &Leadership)> {
+        let (index, _) = self.locator.get_leader()?;
         match &self.observations[index] {
-            Some(Observation::Open(link, _)) => Some((link, term)),
+            Some(Observation::Open(link, leadership)) => Some((link, leadership)),
             _ => None,
         }
     }
 
     fn update_view(&self, view: &mut LeaderView) {
-        view.leader = self.get_leader().map(|(link, term)| {
-            let is_same = |old: &Arc<LeaderLink>| Arc::ptr_eq(&old.link, link) && old.term == term;
-            let create = || {
-                Arc::new(LeaderLink {
-                    link: link.clone(),
-                    term,
-                    found_at: Instant::now(),
-                })
-            };
-            view.leader.take().filter(is_same).unwrap_or_else(create)
-        });
+        view.leader = self
+            .get_leader()
+            .map(|(link, &Leadership { epoch, term, .. })| {
+                let is_same =
+                    |old: &Arc<LeaderLink>| Arc::ptr_eq(&old.link, link) && old.term == term;
+                let create = || {
+                    Arc::new(LeaderLink {
+                        link: link.clone(),
+                        epoch,
+                        term,
+                        found_at: Instant::now(),
+                    })
+                };
+                view.leader.take().filter(is_same).unwrap_or_else(create)
+            });
         let get_link = |observation: &Observation| match observation {
             Observation::Open(link, _) => Some(link.clone()),
             Observation::Failed(_) => None,
@@ -233,7 +239,8 @@ impl Discovery {
                     } else {
                         "not the leader"
                     };
-                    format!("{scheduler}: {role} in term {}", leadership.term)
+                    let term = leadership.epoch.get_relative_term(leadership.term);
+                    format!("{scheduler}: {role} in term {term}")
                 }
             };
         let descriptions: Vec<_> = self

@@ -15,7 +15,7 @@ use cep_transport::{Connection, Endpoint, Error, FrameReader, Service, write_wit
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::addresses::{ReplicaAddresses, ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
@@ -25,6 +25,9 @@ pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
 
 /// The unit in which silence is counted. A pause of this process counts as one interval.
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a link to a replica of an earlier epoch tries to say why it closes.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 
 type CallResult = Result<Reply, CallError>;
 
@@ -256,8 +259,21 @@ pub(super) async fn run_link(
     });
     let heartbeat = ToScheduler::Report(NO_SESSION, Report::Heartbeat);
     let get_interval = || link.get_heartbeat_interval();
+    let (known_epoch, announced_epoch) = (addresses.known_epoch(), watch::Sender::default());
+    let report_accepted = |link: &Arc<Link>, leadership: Leadership| {
+        known_epoch.handle_leadership(&leadership);
+        announced_epoch.send_replace(Some(leadership.epoch));
+        if known_epoch.get().accepts(leadership.epoch) {
+            report_leadership(link, leadership);
+        }
+    };
+    let mut is_refused = false;
     let result = tokio::select! {
-        result = link.read_messages(endpoint, &mut connection.reader, report_leadership) => result,
+        error = known_epoch.wait_for_refusal(announced_epoch.subscribe()) => {
+            is_refused = true;
+            Err(error.into())
+        }
+        result = link.read_messages(endpoint, &mut connection.reader, report_accepted) => result,
         result = write_with_heartbeats(&mut connection.writer, &mut outgoing, heartbeat, get_interval) => result,
         () = link.wait_for_silence(TUNNEL_SILENCE_TIMEOUT), if is_tunneled => {
             Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT))
@@ -269,6 +285,12 @@ pub(super) async fn run_link(
     };
     *link.pending_calls.lock() = None;
     let error = result.err().unwrap_or(Error::Closed);
+    if is_refused {
+        // The replica shows this in its status.
+        let refusal = ToScheduler::RefuseEpoch(known_epoch.get());
+        let _ = timeout(REFUSAL_TIMEOUT, connection.writer.send(&refusal)).await;
+        return error;
+    }
     let has_failed = if let Some(follower) = follower {
         let is_silent = matches!(error, Error::Idle(_) | Error::Io(_));
         addresses.set_follower_silent(follower, is_silent);

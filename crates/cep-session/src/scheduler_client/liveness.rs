@@ -114,6 +114,9 @@ impl ReplicaAddresses {
                     if let FromScheduler::Revocations(revocations) = &message {
                         self.endpoint().add_revocations(revocations);
                     }
+                    if let FromScheduler::Leadership(leadership) = &message {
+                        self.known_epoch().handle_leadership(leadership);
+                    }
                     if let FromScheduler::Clock(time) = message {
                         // A heartbeat without a time is no evidence, so the first is repeated.
                         if clock.is_none() {

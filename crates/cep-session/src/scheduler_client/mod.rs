@@ -6,6 +6,7 @@
 mod addresses;
 mod admin;
 mod discovery;
+mod epoch;
 mod link;
 mod liveness;
 mod locator;
@@ -27,6 +28,7 @@ use tokio::time::sleep;
 use addresses::ReplicaAddresses;
 pub use admin::{ClusterStatus, ReplicaEntry, get_cluster_status};
 use discovery::{LeaderLink, LeaderView};
+pub use epoch::EpochFile;
 pub use liveness::LivenessWatcher;
 pub use session::{Session, SessionEnd, SessionEvent};
 
@@ -217,7 +219,15 @@ impl SchedulerClient {
     async fn wait_for_view<T>(&self, select: impl Fn(&LeaderView) -> Option<T>) -> T {
         let mut view = self.view.clone();
         loop {
-            if let Some(value) = select(&view.borrow_and_update()) {
+            let known_epoch = self.addresses.known_epoch().get();
+            // The link to a leader of an earlier epoch is about to close.
+            let is_outdated = |view: &LeaderView| {
+                (view.leader.as_ref()).is_some_and(|leader| !known_epoch.accepts(leader.epoch))
+            };
+            if let Some(value) = Some(view.borrow_and_update())
+                .filter(|view| !is_outdated(view))
+                .and_then(|view| select(&view))
+            {
                 return value;
             }
             if view.changed().await.is_err() {

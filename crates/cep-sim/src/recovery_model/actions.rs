@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use cep_core::recovery::Recovery;
-use cep_messages::raft::{Probe, ProbeReply, ReplicaId, ReplicaPosition};
+use cep_messages::epoch::Epoch;
+use cep_messages::raft::{Probe, ProbeReply, ReplicaId};
 
 use super::{
     RecoveryModel, Rule,
-    state::{Disk, HeldReply, Log, State, list_prefixes},
+    epoch::NEW_EPOCH,
+    state::{Disk, FIRST_EPOCH_TERM, HeldReply, Log, ReplicaSet, State, list_prefixes},
 };
 
 /// One step of the model. `campaign` is an index in order of creation, and a log is a bit set.
@@ -57,13 +59,22 @@ pub enum Action {
     Join {
         replica: u8,
     },
+    /// The operator's command, after all `members` have restarted from any `backup`.
+    StartEpoch {
+        members: ReplicaSet,
+        backup: Option<Disk>,
+    },
+    /// The command, or any replica's handshake, reaches `replica`.
+    LearnEpoch {
+        replica: u8,
+    },
 }
 
 impl Action {
     /// Returns the highest replica that the action distinguishes from the unused ones.
     fn get_highest_replica(self) -> u8 {
         match self {
-            Action::Append { .. } | Action::DeliverHeldReply => 0,
+            Action::Append { .. } | Action::DeliverHeldReply | Action::StartEpoch { .. } => 0,
             Action::Probe { replica, peer } | Action::HoldReply { replica, peer } => {
                 replica.max(peer)
             }
@@ -73,6 +84,7 @@ impl Action {
             | Action::Restart { replica, .. }
             | Action::ProbeAll { replica }
             | Action::ReportCommit { replica, .. }
+            | Action::LearnEpoch { replica }
             | Action::Join { replica } => replica,
         }
     }
@@ -91,6 +103,7 @@ impl RecoveryModel {
                 actions.push(Action::Append { campaign: index });
             }
         }
+        self.list_epoch_actions(state, actions);
         actions.extend(state.held_reply.map(|_| Action::DeliverHeldReply));
         for replica in 0..self.limits.replica_count {
             self.list_restarts(state, replica, actions);
@@ -117,12 +130,7 @@ impl RecoveryModel {
     }
 
     fn list_restarts(&self, state: &State, replica: u8, actions: &mut Vec<Action>) {
-        let restart_count: u8 = state
-            .replicas
-            .iter()
-            .map(|replica| replica.incarnation)
-            .sum();
-        if restart_count == self.limits.restart_count {
+        if state.restart_count == self.limits.restart_count {
             return;
         }
         let current = &state.replicas[replica as usize];
@@ -148,8 +156,10 @@ impl RecoveryModel {
                 continue;
             }
             // Term 1 stands for an empty disk too: no vote request has a lower term.
-            let lowest_term = (state.get_last_log(log).term as u8).max(1);
-            let disks = (lowest_term..=current.disk.term).map(|term| Disk { term, log });
+            let lowest_term = state.get_last_term(log).max(1);
+            let terms = (lowest_term..=current.disk.term)
+                .filter(|term| term % FIRST_EPOCH_TERM <= self.limits.campaign_count + 1);
+            let disks = terms.map(|term| Disk { term, log });
             let old_disks = disks.filter(|&disk| disk != current.disk);
             actions.extend(old_disks.map(|disk| Action::Restart { replica, disk }));
         }
@@ -159,10 +169,23 @@ impl RecoveryModel {
         let Some((recovery, probe)) = get_recovery(state, replica) else {
             return;
         };
-        if probe.round == 0 && !self.limits.has_full_probing {
-            actions.push(Action::ProbeAll { replica });
-        } else if probe.round < self.limits.round_count.into() {
-            for peer in recovery.get_awaited_peers().map(|peer| peer as u8) {
+        let own = &state.replicas[replica as usize];
+        let has_same_epoch =
+            |peer: &ReplicaId| state.replicas[*peer as usize].has_epoch == own.has_epoch;
+        let round = probe.round - u64::from(own.first_round);
+        if round == 0 && !self.limits.has_full_probing {
+            if recovery
+                .get_awaited_peers()
+                .all(|peer| has_same_epoch(&peer))
+            {
+                actions.push(Action::ProbeAll { replica });
+            }
+        } else if round < self.limits.round_count.into() {
+            for peer in recovery
+                .get_awaited_peers()
+                .filter(has_same_epoch)
+                .map(|peer| peer as u8)
+            {
                 actions.push(Action::Probe { replica, peer });
                 if self.limits.has_full_probing && !state.has_held_reply {
                     actions.push(Action::HoldReply { replica, peer });
@@ -188,7 +211,9 @@ impl RecoveryModel {
                 let entry = &state.entries[prefix.ilog2() as usize];
                 let is_new = prefix.ilog2() >= old_entry_count.into();
                 let is_reported = is_new || (passes_read_index && prefix == leader.log);
-                if is_reported && entry.is_committed && entry.term == leader.term {
+                let has_same_epoch = leader.has_epoch == state.replicas[replica as usize].has_epoch;
+                if is_reported && has_same_epoch && entry.is_committed && entry.term == leader.term
+                {
                     actions.push(Action::ReportCommit {
                         replica,
                         campaign,
@@ -207,7 +232,8 @@ impl RecoveryModel {
             term: own_term,
             log,
         } = state.replicas[replica as usize].disk;
-        for term in own_term + 1..=self.limits.campaign_count + 1 {
+        let first_term = own_term - own_term % FIRST_EPOCH_TERM;
+        for term in own_term + 1..=first_term + self.limits.campaign_count + 1 {
             // A term belongs to one replica, which may use it again after it has forgotten it.
             let is_own = state
                 .campaigns
@@ -235,7 +261,12 @@ impl RecoveryModel {
                 state.replicate_prefix(campaign, replica, prefix);
                 check_catch_up(state, replica);
             }
-            Action::Restart { replica, disk } => self.restart_replica(state, replica, disk),
+            Action::Restart { replica, disk } => {
+                state.restart_count += 1;
+                self.restart_replica(state, replica, disk);
+            }
+            Action::StartEpoch { members, backup } => self.start_epoch(state, members, backup),
+            Action::LearnEpoch { replica } => self.learn_epoch(state, replica),
             Action::ProbeAll { replica } => self.run_first_round(state, replica),
             Action::Probe { replica, peer } => {
                 self.deliver_reply(state, create_reply(state, replica, peer));
@@ -262,7 +293,7 @@ impl RecoveryModel {
         }
     }
 
-    fn restart_replica(&self, state: &mut State, id: u8, disk: Disk) {
+    pub(super) fn restart_replica(&self, state: &mut State, id: u8, disk: Disk) {
         state.end_campaigns(id);
         let peer_count = match self.rule {
             Rule::NoRecovery => 0,
@@ -274,10 +305,19 @@ impl RecoveryModel {
             .filter(|&peer| peer != id);
         let peers = others.take(peer_count).map(ReplicaId::from).collect();
         let replica = &mut state.replicas[id as usize];
-        replica.is_stale |= disk != replica.disk;
+        if disk != replica.disk {
+            (replica.is_stale, replica.has_epoch) = (true, disk.term >= FIRST_EPOCH_TERM);
+            state.accepts_loss |= state.epoch_record.is_some();
+        }
+        let epoch = if replica.has_epoch {
+            NEW_EPOCH
+        } else {
+            Epoch::default()
+        };
+        replica.first_round = 0;
         replica.disk = disk;
         replica.incarnation += 1;
-        replica.recovery = Some(Recovery::new(replica.incarnation.into(), peers));
+        replica.recovery = Some(Recovery::new(replica.incarnation.into(), epoch, peers));
         replica.bound_term = None;
         replica.old_entry_count = state.entries.len() as u8;
         if self.rule == Rule::OneRound {
@@ -308,7 +348,9 @@ impl RecoveryModel {
 
 /// Lists what a replica that takes part in Raft can do on a request from a candidate or leader.
 fn list_responses(state: &State, replica: u8, actions: &mut Vec<Action>) {
-    for (index, campaign) in (0..).zip(&state.campaigns) {
+    let has_epoch = state.replicas[replica as usize].has_epoch;
+    let campaigns = (0..).zip(&state.campaigns);
+    for (index, campaign) in campaigns.filter(|(_, campaign)| campaign.has_epoch == has_epoch) {
         let request = Disk {
             term: campaign.term,
             log: campaign.log,
@@ -351,12 +393,12 @@ fn create_reply(state: &State, receiver: u8, sender: u8) -> HeldReply {
 }
 
 fn join_raft(state: &mut State, id: u8) {
+    let recovery = state.replicas[id as usize].recovery.as_ref();
+    let bound = recovery.and_then(Recovery::get_bound);
+    let term = state.compress_term(bound.expect("the action is enabled").term);
     let replica = &mut state.replicas[id as usize];
-    let bound = replica.recovery.as_ref().and_then(Recovery::get_bound);
-    let ReplicaPosition { term, .. } = bound.expect("the action is enabled");
-    replica.bound_term = Some(term as u8);
-    replica.old_entry_count = 0;
-    state.raise_term(id, term as u8);
+    (replica.bound_term, replica.old_entry_count) = (Some(term), 0);
+    state.raise_term(id, term);
     check_catch_up(state, id);
 }
 
@@ -367,7 +409,7 @@ fn check_catch_up(state: &mut State, id: u8) {
     if let (Some(recovery), Some(_)) = (&mut replica.recovery, replica.bound_term) {
         recovery.handle_local_log(last_log);
         if recovery.get_probe().is_none() {
-            (replica.recovery, replica.is_stale) = (None, false);
+            (replica.recovery, replica.is_stale, replica.first_round) = (None, false, 0);
         }
     }
 }

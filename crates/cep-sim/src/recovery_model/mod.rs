@@ -8,8 +8,13 @@
 //! is active, also after its sender has forgotten it. A leader's entries remain deliverable, any
 //! number of times, after that leader has stopped. Each probe is answered at a time of its own.
 //! With [`Limits::has_full_probing`], one reply may also be held back across rounds and restarts.
+//!
+//! With [`Limits::has_new_epoch`], the operator once starts an epoch with any majority, which may have
+//! returned to a backup. Each replica hears of it at any later time, or never, and the others run on.
+//! If a disk is lost too, only the entries of the new epoch must survive. The model compares no histories.
 
 mod actions;
+mod epoch;
 mod rule;
 mod state;
 #[cfg(test)]
@@ -40,6 +45,7 @@ pub struct Limits {
     /// Otherwise the first round is one atomic step. That loses no outcome of the real rule, whose
     /// bound depends only on a round in which no peer has restarted since the previous one ended.
     pub has_full_probing: bool,
+    pub has_new_epoch: bool,
 }
 
 /// The model of one rule within some limits.
@@ -78,7 +84,7 @@ impl Model for RecoveryModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::new(self.limits.replica_count)]
+        vec![State::new(self.limits.replica_count, self.rule)]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -94,7 +100,9 @@ impl Model for RecoveryModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFETY, |_, state: &State| state.is_safe()),
-            Property::sometimes(PROGRESS, |_, state: &State| state.has_restarted_leader()),
+            Property::sometimes(PROGRESS, |model: &Self, state: &State| {
+                state.has_restarted_leader(model.limits.has_new_epoch)
+            }),
         ]
     }
 }

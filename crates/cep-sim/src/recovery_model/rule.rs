@@ -25,11 +25,13 @@ pub enum Rule {
     IgnoreLog,
     /// Accepts a reply to a probe of an earlier round or start.
     IgnoreEcho,
+    /// Starts an epoch without raising its terms above those of the earlier one.
+    KeepTerms,
 }
 
 impl Rule {
     /// Every rule, the real one first.
-    pub const ALL: [Rule; 9] = [
+    pub const ALL: [Rule; 10] = [
         Rule::Real,
         Rule::NoRecovery,
         Rule::MajorityOfReplies,
@@ -39,6 +41,7 @@ impl Rule {
         Rule::IgnoreTerm,
         Rule::IgnoreLog,
         Rule::IgnoreEcho,
+        Rule::KeepTerms,
     ];
 
     /// Returns `reply` as a replica with this rule sees it, while it sends `current_probe`.
@@ -48,7 +51,11 @@ impl Rule {
             Rule::IgnoreTerm => reply.position.term = 0,
             Rule::IgnoreLog => reply.position.last_log = LogPosition::default(),
             Rule::IgnoreEcho => reply.probe = current_probe,
-            Rule::Real | Rule::NoRecovery | Rule::MajorityOfReplies | Rule::ReadIndex => {}
+            Rule::Real
+            | Rule::KeepTerms
+            | Rule::NoRecovery
+            | Rule::MajorityOfReplies
+            | Rule::ReadIndex => {}
         }
         reply
     }

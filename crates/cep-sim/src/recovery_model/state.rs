@@ -1,7 +1,12 @@
 //! The state of the model, and Raft's own transitions on it.
 
-use cep_core::recovery::Recovery;
+use cep_core::recovery::{EpochRecord, Recovery};
 use cep_messages::raft::{LogPosition, ProbeReply, ReplicaPosition};
+
+use super::{Rule, epoch::NEW_EPOCH};
+
+/// The model's number for the first term of the new epoch.
+pub(super) const FIRST_EPOCH_TERM: u8 = 16;
 
 /// A set of replicas, one bit each.
 pub(super) type ReplicaSet = u8;
@@ -27,6 +32,10 @@ pub(super) struct Replica {
     pub old_entry_count: u8,
     /// Whether it has lost data and not caught up since.
     pub is_stale: bool,
+    /// The first round of probes in its epoch.
+    pub first_round: u8,
+    /// Whether it has stored the new epoch.
+    pub has_epoch: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,6 +48,7 @@ pub(super) struct Campaign {
     pub has_won: bool,
     /// Whether the candidate is still in this term and incarnation.
     pub is_active: bool,
+    pub has_epoch: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -48,6 +58,8 @@ pub(super) struct Entry {
     pub acknowledgers: ReplicaSet,
     /// Whether its own leader has committed it, and with it every earlier entry of that log.
     pub is_committed: bool,
+    /// Whether it was appended in the new epoch, or after a commit in it.
+    pub follows_epoch: bool,
 }
 
 /// A reply that is held back in the network.
@@ -69,10 +81,16 @@ pub struct State {
     pub(super) has_held_reply: bool,
     /// Replicas from this index on have taken part in no action, so they are interchangeable.
     pub(super) used_replica_count: u8,
+    pub(super) restart_count: u8,
+    pub(super) epoch_record: Option<EpochRecord>,
+    /// [`FIRST_EPOCH_TERM`], or 0 if both epochs have the same terms.
+    pub(super) first_epoch_term: u8,
+    /// Whether the new epoch may lose what was committed before it.
+    pub(super) accepts_loss: bool,
 }
 
 impl State {
-    pub(super) fn new(replica_count: u8) -> Self {
+    pub(super) fn new(replica_count: u8, rule: Rule) -> Self {
         let replica = Replica {
             disk: Disk { term: 1, log: 0 },
             incarnation: 0,
@@ -80,6 +98,8 @@ impl State {
             bound_term: Some(0),
             old_entry_count: 0,
             is_stale: false,
+            first_round: 0,
+            has_epoch: false,
         };
         let first_campaign = Campaign {
             term: 1,
@@ -88,6 +108,7 @@ impl State {
             voters: 0,
             has_won: true,
             is_active: true,
+            has_epoch: false,
         };
         Self {
             replicas: vec![replica; replica_count.into()],
@@ -96,27 +117,40 @@ impl State {
             held_reply: None,
             has_held_reply: false,
             used_replica_count: 1,
+            restart_count: 0,
+            epoch_record: None,
+            first_epoch_term: if rule == Rule::KeepTerms {
+                0
+            } else {
+                FIRST_EPOCH_TERM
+            },
+            accepts_loss: false,
         }
     }
 
     pub(super) fn is_safe(&self) -> bool {
-        let leaders = || self.campaigns.iter().filter(|campaign| campaign.has_won);
+        let is_checked =
+            |campaign: &&Campaign| campaign.has_won && (campaign.has_epoch || !self.accepts_loss);
+        let leaders = || self.campaigns.iter().filter(is_checked);
         leaders().all(|leader| {
             let is_missing = |(index, entry): (usize, &Entry)| {
-                entry.is_committed && entry.term < leader.term && leader.log & (1 << index) == 0
+                entry.is_committed
+                    && (entry.follows_epoch || !self.accepts_loss)
+                    && entry.term < leader.term
+                    && leader.log & (1 << index) == 0
             };
             leaders().filter(|other| other.term == leader.term).count() == 1
                 && !self.entries.iter().enumerate().any(is_missing)
         })
     }
 
-    pub(super) fn has_restarted_leader(&self) -> bool {
+    pub(super) fn has_restarted_leader(&self, needs_epoch: bool) -> bool {
         let mut later_leaders = self.campaigns[1..]
             .iter()
             .filter(|campaign| campaign.has_won);
         later_leaders.any(|leader| {
             let replica = &self.replicas[leader.candidate as usize];
-            leader.is_active && replica.incarnation > 0
+            leader.is_active && replica.incarnation > 0 && (leader.has_epoch || !needs_epoch)
         })
     }
 
@@ -124,17 +158,37 @@ impl State {
         replica_count > self.replicas.len() / 2
     }
 
-    pub(super) fn get_last_log(&self, log: Log) -> LogPosition {
+    /// Returns the real term for the model's `term`.
+    fn expand_term(&self, term: u8) -> u64 {
+        (term.checked_sub(self.first_epoch_term)).map_or(term.into(), |offset| {
+            NEW_EPOCH.get_first_term() + u64::from(offset)
+        })
+    }
+
+    /// The inverse of [`Self::expand_term`].
+    pub(super) fn compress_term(&self, term: u64) -> u8 {
+        (term.checked_sub(NEW_EPOCH.get_first_term()))
+            .map_or(term as u8, |offset| self.first_epoch_term + offset as u8)
+    }
+
+    pub(super) fn get_last_term(&self, log: Log) -> u8 {
         log.checked_ilog2()
-            .map_or_else(LogPosition::default, |last| LogPosition {
-                term: self.entries[last as usize].term.into(),
+            .map_or(0, |last| self.entries[last as usize].term)
+    }
+
+    pub(super) fn get_last_log(&self, log: Log) -> LogPosition {
+        match log {
+            0 => LogPosition::default(),
+            _ => LogPosition {
+                term: self.expand_term(self.get_last_term(log)),
                 index: log.count_ones().into(),
-            })
+            },
+        }
     }
 
     pub(super) fn get_position(&self, disk: Disk) -> ReplicaPosition {
         ReplicaPosition {
-            term: disk.term.into(),
+            term: self.expand_term(disk.term),
             last_log: self.get_last_log(disk.log),
         }
     }
@@ -183,6 +237,7 @@ impl State {
             voters: 1 << candidate,
             has_won: false,
             is_active: true,
+            has_epoch: self.replicas[candidate as usize].has_epoch,
         });
     }
 
@@ -199,7 +254,11 @@ impl State {
         let leader = &mut self.campaigns[campaign as usize];
         leader.log |= 1 << self.entries.len();
         self.replicas[leader.candidate as usize].disk.log = leader.log;
+        let mut entries = self.entries.iter();
+        let follows_epoch =
+            leader.has_epoch || entries.any(|entry| entry.is_committed && entry.follows_epoch);
         self.entries.push(Entry {
+            follows_epoch,
             term: leader.term,
             acknowledgers: 1 << leader.candidate,
             is_committed: false,

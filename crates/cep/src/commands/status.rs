@@ -41,6 +41,8 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "name": replica.name,
             "address": replica.address,
             "state": get_replica_state(replica),
+            "epoch": status.map(|status| status.epoch.to_string()),
+            "epoch_refusal": status.and_then(|status| Some(status.epoch_refusal.as_ref()?.to_string())),
             "term": status.map(|status| status.term),
             "applied_index": status.map(|status| status.applied_index),
             "awaited_replicas": status.map(|status| &status.awaited_replicas),
@@ -95,6 +97,7 @@ fn format_status(status: &ClusterStatus) -> String {
         format!("Leader: {}", describe_leader(status)),
         format_table(header, status.replicas.iter().map(format_replica)),
     ];
+    sections.extend(describe_epochs(status));
     sections.extend(describe_override(status));
     if let Some(overview) = &status.overview {
         let header = [
@@ -134,6 +137,22 @@ fn describe_leader(status: &ClusterStatus) -> String {
         (None, Some(leader)) => format!("none has answered; other replicas follow {leader}"),
         (None, None) => "none".to_owned(),
     }
+}
+
+/// Lists the replicas' epochs and the peers that refuse them, if there has been a `cep recover`.
+fn describe_epochs(status: &ClusterStatus) -> Option<String> {
+    let answers = || (status.replicas.iter()).filter_map(|replica| replica.status.as_ref());
+    answers().find(|answer| answer.epoch.number > 0 || answer.epoch_refusal.is_some())?;
+    let lines = answers().map(|answer| {
+        let refusal = (answer.epoch_refusal.as_ref()).map(|refusal| format!(", but {refusal}"));
+        format!(
+            "{} is in epoch {}{}",
+            answer.name,
+            answer.epoch,
+            refusal.unwrap_or_default()
+        )
+    });
+    Some(Vec::from_iter(lines).join("\n"))
 }
 
 /// Names the command that ends a recovery which waits for unreachable replicas.

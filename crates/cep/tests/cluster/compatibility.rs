@@ -250,6 +250,11 @@ macro_rules! test_each_release {
             fn commit_7ae4301() {
                 super::$name("7ae4301");
             }
+
+            #[test]
+            fn commit_d4e35c2() {
+                super::$name("d4e35c2");
+            }
         }
     )*};
 }

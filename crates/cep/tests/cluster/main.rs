@@ -26,6 +26,7 @@ mod real_data;
 mod reruns;
 mod revocation;
 mod rust_client;
+mod scheduler_epochs;
 mod scheduler_recovery;
 mod scheduler_restore;
 mod selections;

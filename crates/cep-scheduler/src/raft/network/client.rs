@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
 use cep_core::recovery::History;
-use cep_messages::admin::PeerReplicaStatus;
+use cep_messages::{admin::PeerReplicaStatus, epoch::Epoch};
 use cep_transport::{
     Connection, Endpoint, SchedulerAddress, Service, is_loopback_text, resolve_address,
 };
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::delivery::DeliveryMonitor;
 use super::exchange::send_request;
 use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
-use crate::raft::{metadata::ClusterMetadata, storage::Storage};
+use crate::raft::{epoch::EpochTracker, metadata::ClusterMetadata, storage::Storage};
 
 /// The timeout of the TCP connect, the TLS handshake and [`Hello`] together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,6 +59,8 @@ pub(in crate::raft) struct RpcConnection {
     address: String,
     /// The last term of the history in the latest [`Hello`]. `None` if that must be repeated.
     history_term: Option<u64>,
+    /// The epoch in the latest [`Hello`].
+    epoch: Epoch,
 }
 
 impl RpcConnection {
@@ -89,6 +91,7 @@ impl RpcConnection {
                     .await?,
                 address: address.to_owned(),
                 history_term: None,
+                epoch: Epoch::default(),
             };
             let (metadata, history) = connection.send_hello(hello).await?;
             Ok((connection, metadata, history))
@@ -98,6 +101,7 @@ impl RpcConnection {
 
     async fn send_hello(&mut self, hello: Hello) -> Result<(ClusterMetadata, History), RpcError> {
         self.history_term = Some(hello.history.last().term);
+        self.epoch = hello.epoch_record.epoch;
         match self.call(&Request::Hello(hello), CONNECT_TIMEOUT).await? {
             Response::Hello(metadata, history) => Ok((metadata, history)),
             _ => Err(RpcError::UnexpectedResponse),
@@ -130,6 +134,7 @@ async fn apply_timeout<T>(
 pub(in crate::raft) struct PeerClient {
     endpoint: Endpoint,
     storage: Arc<Storage>,
+    epochs: Arc<EpochTracker>,
     sender: SchedulerAddress,
     /// The peer as the configuration names it.
     target: SchedulerAddress,
@@ -152,12 +157,14 @@ impl PeerClient {
     pub fn new(
         endpoint: Endpoint,
         storage: Arc<Storage>,
+        epochs: Arc<EpochTracker>,
         sender: SchedulerAddress,
         target: SchedulerAddress,
     ) -> Self {
         Self {
             endpoint,
             storage,
+            epochs,
             sender,
             target,
             idle_connections: Mutex::default(),
@@ -214,6 +221,7 @@ impl PeerClient {
     /// Like [`Self::connect`], and also returns the peer's history.
     pub async fn exchange_hello(&self) -> Result<(RpcConnection, History), RpcError> {
         let result = self.open_connection(self.create_hello()).await;
+        self.learn_epoch(&result);
         let is_refused = result.as_ref().is_err_and(RpcError::is_connection_refused);
         self.is_stopped.store(is_refused, Ordering::Relaxed);
         self.log_change(result.as_ref().err().map(RpcError::to_string));
@@ -238,7 +246,15 @@ impl PeerClient {
             return None;
         }
         let opened = RpcConnection::open(&self.endpoint, address, self.create_hello()).await;
+        self.learn_epoch(&opened);
         Some(opened.ok()?.0.call(request, timeout).await)
+    }
+
+    /// Handles the peer's epoch, if `result` is a refusal that has it.
+    fn learn_epoch<T>(&self, result: &Result<T, RpcError>) {
+        if let Err(RpcError::Refused(Refusal::OtherEpoch(record))) = result {
+            let _ = self.epochs.handle_record(&self.target.name, record, false);
+        }
     }
 
     /// Returns the peer at the address of `connection`.
@@ -254,6 +270,7 @@ impl PeerClient {
             sender: Some(self.sender.clone()),
             target_name: self.target.name.clone(),
             replica_names: self.storage.identity.owner().replica_names.clone(),
+            epoch_record: self.storage.log.get_epoch_record(),
             // The history is read last, so that it has the entry of each move.
             metadata: self.storage.identity.get_metadata(),
             history: self.storage.get_history(),
@@ -341,12 +358,13 @@ impl PeerClient {
                 Request::Probe(_) => self.storage.identity.get_metadata().has_moves(),
                 _ => false,
             };
-            if repeats_hello {
+            if repeats_hello || connection.epoch != self.epochs.get_epoch() {
                 connection.send_hello(self.create_hello()).await?;
             }
             connection.call(request, timeout).await
         };
         let result = result.await;
+        self.learn_epoch(&result);
         if let Ok(Response::Probe(_, metadata, history)) = &result {
             self.storage
                 .learn_addresses(&self.get_machine(&connection), metadata.clone(), history);

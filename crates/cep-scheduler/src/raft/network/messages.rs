@@ -1,8 +1,8 @@
 //! Messages of the Raft service. A connection carries one request at a time, [`Hello`] first.
 
 use bytes::Bytes;
-use cep_core::recovery::History;
-use cep_messages::raft::{Probe, ProbeReply};
+use cep_core::recovery::{EpochRecord, History};
+use cep_messages::raft::{Incarnation, Probe, ProbeReply};
 use cep_messages::revocation::Revocations;
 use cep_transport::SchedulerAddress;
 use openraft::raft::{
@@ -20,7 +20,8 @@ pub(in crate::raft) const MAX_COMMAND_BYTES: usize = 32 << 20;
 /// The maximum size of a frame: one replication request that ends with the largest command.
 pub(in crate::raft) const MAX_FRAME_BYTES: usize = MAX_COMMAND_BYTES + (2 << 20);
 
-/// Describes the sender, so that the receiver can refuse a misconfigured or replaced replica.
+/// Describes the sender, so that the receiver can refuse a misconfigured or replaced replica, and
+/// one of another epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::raft) struct Hello {
     /// The sender's name and its own address, or `None` for an operator's command.
@@ -28,6 +29,7 @@ pub(in crate::raft) struct Hello {
     pub target_name: String,
     /// The sorted names of all replicas.
     pub replica_names: Vec<String>,
+    pub epoch_record: EpochRecord,
     pub metadata: ClusterMetadata,
     pub history: History,
 }
@@ -46,8 +48,10 @@ pub(in crate::raft) enum Request {
     SnapshotChunk(Bytes),
     /// Installs the chunks received on this connection, on behalf of this leader.
     InstallSnapshot(Vote),
-    /// The operator's override of the recovery rule.
-    ExcludeReplicas(Vec<String>),
+    /// The operator's request for what [`Request::StartEpoch`] needs of a member.
+    DescribeMember,
+    /// Is answered once the epoch is durable.
+    StartEpoch(EpochRecord),
     /// The operator's replacement of a replica by one at this address.
     ReplaceReplica(SchedulerAddress),
     /// Asks whether the replaced sender may return. Once that `is_unanimous`, it takes effect.
@@ -70,6 +74,11 @@ pub(in crate::raft) enum Response {
     Receiving,
     Hello(ClusterMetadata, History),
     Probe(ProbeReply, ClusterMetadata, History),
+    Member {
+        incarnation: Incarnation,
+        /// The higher of the vote and the first term of the epoch.
+        term: u64,
+    },
     Revocations(Revocations),
     Append(AppendResponse),
     Vote(VoteResponse<TypeConfig>),
@@ -84,6 +93,9 @@ pub enum Refusal {
     Recovering,
     #[error("the logs of the two replicas have diverged")]
     Diverged,
+    /// Has the epoch of the refusing replica.
+    #[error("the replica is in cluster epoch {}", .0.epoch)]
+    OtherEpoch(EpochRecord),
     #[error("the replica is not the leader")]
     NotLeader,
     #[error("the snapshot is corrupt or unreadable")]

@@ -73,6 +73,7 @@ impl RequestHandler<'_> {
         };
         self.check_sender(allows_replaced)
             .map_err(Refusal::Invalid)?;
+        self.check_epoch(&request)?;
         if matches!(
             request,
             Request::Append(_) | Request::SnapshotChunk(_) | Request::InstallSnapshot(_)
@@ -152,8 +153,13 @@ impl RequestHandler<'_> {
                 let content = std::mem::take(&mut self.snapshot).into();
                 Response::Snapshot(install_snapshot(replica, vote, content).await?)
             }
-            Request::ExcludeReplicas(names) => {
-                context.exclude_replicas(&names)?;
+            Request::DescribeMember => Response::Member {
+                incarnation: context.incarnation,
+                term: (context.storage.log.get_position().term)
+                    .max(context.epochs.get_epoch().get_first_term()),
+            },
+            Request::StartEpoch(record) => {
+                replica.start_epoch(&record).await?;
                 Response::Done
             }
             Request::ReplaceReplica(replacement) => {
@@ -163,13 +169,29 @@ impl RequestHandler<'_> {
         })
     }
 
+    /// Refuses a replica of another epoch, unless this one can adopt that.
+    fn check_epoch(&self, request: &Request) -> Result<(), Refusal> {
+        let Some(Hello {
+            sender: Some(sender),
+            epoch_record,
+            ..
+        }) = &self.hello
+        else {
+            return Ok(());
+        };
+        let epochs = &self.replica.context.epochs;
+        epochs.handle_record(&sender.name, epoch_record, true)?;
+        // Until then, openraft would still accept the terms of the previous epoch.
+        let is_raising_vote = self.replica.raft.initialized() && !epochs.is_vote_raised();
+        if is_raising_vote && !matches!(request, Request::Hello(_)) {
+            return Err(Refusal::Recovering);
+        }
+        Ok(())
+    }
+
     /// Refuses a leader whose log has diverged. One of the two has kept running through a restore.
     fn check_history(&mut self) -> Result<(), Refusal> {
-        let context = &self.replica.context;
-        if let Some(sender) = self.hello.as_ref().and_then(|hello| hello.sender.as_ref()) {
-            context.check_not_excluded(context.find_peer(&sender.name)?)?;
-        }
-        let storage = &context.storage;
+        let storage = &self.replica.context.storage;
         let term = storage.state_machine.get_marked_term();
         self.comparison
             .take_if(|(compared_term, _)| *compared_term != term);

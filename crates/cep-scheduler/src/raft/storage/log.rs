@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cep_core::recovery::EpochRecord;
 use cep_messages::raft::ReplicaPosition;
 use cep_store::directory_lock::DirectoryLock;
 use openraft::{
@@ -62,6 +63,7 @@ impl ElectionTimer {
 /// The content of the log.
 #[derive(Default)]
 pub(super) struct LogContent {
+    epoch_record: Option<EpochRecord>,
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
@@ -71,6 +73,7 @@ pub(super) struct LogContent {
 impl LogContent {
     pub fn apply(&mut self, operation: LogOperation) {
         match operation {
+            LogOperation::SaveEpoch(record) => self.epoch_record = Some(record),
             LogOperation::SaveVote(vote) => self.vote = Some(vote),
             LogOperation::Append(entry) => {
                 self.marked_term =
@@ -92,9 +95,9 @@ impl LogContent {
 
     /// Returns the shortest list of operations that reproduces this content.
     fn to_operations(&self) -> Vec<LogOperation> {
-        self.vote
-            .map(LogOperation::SaveVote)
-            .into_iter()
+        (self.epoch_record.iter().cloned())
+            .map(LogOperation::SaveEpoch)
+            .chain(self.vote.map(LogOperation::SaveVote))
             .chain(self.last_purged.map(LogOperation::Purge))
             .chain(self.entries.values().cloned().map(LogOperation::Append))
             .collect()
@@ -142,6 +145,16 @@ impl LogStore {
         }
     }
 
+    pub fn get_epoch_record(&self) -> EpochRecord {
+        self.content.lock().epoch_record.clone().unwrap_or_default()
+    }
+
+    /// Stores `record` before any later change.
+    pub fn save_epoch(&self, record: EpochRecord) {
+        // If the writer has stopped, each later change fails too.
+        let _ = self.submit(vec![LogOperation::SaveEpoch(record)], IOFlushed::noop());
+    }
+
     /// Returns the term of the last marker that was appended.
     pub fn get_marked_term(&self) -> u64 {
         self.content.lock().marked_term
@@ -159,7 +172,7 @@ impl LogStore {
         self.submit_and_wait(Vec::new()).await
     }
 
-    /// Writes a new file that has the vote and only `entry`. openraft must not be running.
+    /// Writes a new file that has the epoch, the vote and only `entry`. openraft must not be running.
     pub(super) async fn replace_entries(&self, entry: Entry) -> io::Result<()> {
         {
             let mut content = self.content.lock();

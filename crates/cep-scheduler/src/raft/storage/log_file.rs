@@ -17,6 +17,7 @@ use std::{
     thread,
 };
 
+use cep_core::recovery::EpochRecord;
 use cep_store::{
     checksummed_record::RECORD_HEADER_BYTES, directory_lock::DirectoryLock, files::sync_file,
 };
@@ -44,6 +45,7 @@ pub(super) enum LogOperation {
     Truncate(u64),
     /// Removes the entries up to and including this one.
     Purge(LogId),
+    SaveEpoch(EpochRecord),
 }
 
 /// The readable prefix of a log file.

@@ -14,8 +14,8 @@ use cep_store::{directory_lock::DirectoryLock, files};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of the identity, log and snapshot formats, including the commands and the state.
-/// Earlier versions are read too: they have fewer commands, and other encodings of the state.
-pub(super) const FORMAT_VERSION: u32 = 4;
+/// Earlier versions are read too: they have fewer commands and log operations, and other encodings of the state.
+pub(super) const FORMAT_VERSION: u32 = 5;
 
 /// A large file is synchronized in steps of this size, so that it never delays a log fsync long.
 const SYNC_STEP_BYTES: usize = 8 << 20;

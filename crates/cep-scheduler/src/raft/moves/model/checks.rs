@@ -35,9 +35,16 @@ impl Model {
         })
     }
 
+    pub(super) fn is_accepted_by_peers(&self, index: usize) -> bool {
+        self.peer_epoch.accepts(self.machines[index].get_epoch())
+    }
+
     pub(super) fn record_election(&mut self, leader: usize) {
         let term = self.machines[leader].disk.term;
         self.record_step(format!("{leader} leads term {term}"));
+        if !self.is_accepted_by_peers(leader) {
+            return;
+        }
         let is_first = self.elected_terms.insert(term);
         self.check(is_first, Violation::TwoLeadersInOneTerm);
         let is_stale = term < self.get_acknowledged_position().term;
@@ -53,6 +60,7 @@ impl Model {
         let (entry_id, position) = (*entry_id, machine.disk.get_position().last_log);
         // No client is told of the marker itself.
         if !machine.is_serving()
+            || !self.is_accepted_by_peers(leader)
             || get_marker(entry).is_some()
             || self.acknowledged_ids.contains(&entry_id)
         {
@@ -77,10 +85,18 @@ impl Model {
         let may_vote = !machine.is_replaced
             || machine.process.precedes_replacement
             || machine.has_lost_data
+            || machine.is_abandoned
             || !self.tolerates_loss(None);
         // No replica sends requests to an abandoned machine.
         let is_addressed = self.is_current(index) || machine.has_returned;
-        self.check(is_covered || !is_addressed, Violation::LowBound);
+        // An intact member of a new epoch does not wait for the others, but has forgotten nothing.
+        let mut peers = (0..self.replica_count as u64).filter(|&peer| peer != machine.id);
+        let is_intact_member =
+            !machine.has_lost_data && peers.any(|peer| machine.process.recovery.is_excluded(peer));
+        self.check(
+            is_covered || !is_addressed || is_intact_member,
+            Violation::LowBound,
+        );
         self.check(may_vote, Violation::ReplacedVoter);
     }
 
@@ -133,6 +149,17 @@ impl Model {
             exited
                 .into_iter()
                 .for_each(|machine| machine.replace_disk(Disk::default()));
+            return false;
+        }
+        let epoch = self.machines[indexes[0]].get_epoch();
+        let mut epochs = indexes
+            .iter()
+            .map(|&index| self.machines[index].get_epoch());
+        if epochs.any(|other| other != epoch) {
+            // Only two recoveries with one number need a third.
+            if !self.has_correct_clock {
+                self.restart_in_new_epoch(None);
+            }
             return false;
         }
         let histories = Vec::from_iter(

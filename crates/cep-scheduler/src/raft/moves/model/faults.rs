@@ -37,10 +37,12 @@ pub enum Fault {
     IsolateMachine,
     StartRemovedMachine,
     CheckProgress,
+    RecoverIntactReplicas,
+    RebuildBesideFormerMachines,
 }
 
 impl Fault {
-    const ALL: [Self; 18] = [
+    const OPTIONAL: [Self; 18] = [
         Self::StopMachine,
         Self::StopAll,
         Self::PartitionSites,
@@ -62,7 +64,7 @@ impl Fault {
     ];
 
     /// Returns the faults of one seed. Most rules matter only in a combination that a small set repeats.
-    pub fn choose_set(rng: &mut StdRng) -> Vec<Self> {
+    pub fn choose_set(rng: &mut StdRng, seed: u64) -> Vec<Self> {
         let (required, probability): (&[_], _) = match rng.random_range(0..6) {
             0 | 1 => (&[Self::ReplaceReplica, Self::IsolateReplicaSet], 0.05),
             2 => (
@@ -72,12 +74,17 @@ impl Fault {
             3 => (&[Self::RestoreAll, Self::IsolateReplicaSet], 0.15),
             _ => (&[Self::ReplaceReplica], 0.35),
         };
-        let optional = Self::ALL
+        let optional = Self::OPTIONAL
             .into_iter()
             .filter(|_| rng.random_bool(probability));
+        let epoch_faults: &[_] = match seed % 11 {
+            4 | 5 => &[Self::RecoverIntactReplicas, Self::StopMachine],
+            8 => &[Self::RebuildBesideFormerMachines, Self::LoseDisk],
+            _ => &[],
+        };
         optional
             .chain([Self::EndPartition])
-            .chain(required.iter().copied())
+            .chain(required.iter().chain(epoch_faults).copied())
             .collect()
     }
 }
@@ -118,6 +125,8 @@ impl Model {
             Fault::IsolateReplicaSet => self.isolate_replica_set(index),
             Fault::IsolateMachine => self.isolate_machines(&[index]),
             Fault::StartRemovedMachine => _ = self.start_removed_machine(),
+            Fault::RecoverIntactReplicas => _ = self.recover_intact_replicas(index),
+            Fault::RebuildBesideFormerMachines => _ = self.rebuild_beside_former_machines(),
             Fault::CheckProgress => self.check_progress(),
             _ => {}
         }
@@ -190,7 +199,7 @@ impl Model {
 
     fn lose_disk(&mut self, index: usize) {
         let id = self.machines[index].id;
-        if self.tolerates_loss(Some(id)) {
+        if self.tolerates_loss(Some(id)) && !self.machines[index].is_abandoned {
             let disk = self.choose_disk(id);
             self.trace.push(format!(
                 "{index} has a disk with {} entries",
@@ -224,7 +233,7 @@ impl Model {
         let lost = self
             .machines
             .iter()
-            .filter(|machine| machine.can_start && machine.has_lost_data);
+            .filter(|machine| machine.can_start && machine.has_lost_data && !machine.is_abandoned);
         BTreeSet::from_iter(lost.map(|machine| machine.id).chain(id)).len()
             <= self.replica_count / 2
     }
@@ -239,7 +248,8 @@ impl Model {
     }
 
     pub(super) fn find_leader(&self) -> Option<usize> {
-        let leaders = (0..self.machines.len()).filter(|&index| self.machines[index].is_serving());
+        let leaders = (0..self.machines.len())
+            .filter(|&index| self.machines[index].is_serving() && self.is_accepted_by_peers(index));
         leaders.max_by_key(|&index| {
             let machine = &self.machines[index];
             (!machine.process.is_excluded, machine.disk.term)
@@ -311,7 +321,9 @@ impl Model {
         let restarting_id = self.rng.random_range(0..self.replica_count as u64);
         for id in 0..self.replica_count as u64 {
             let machines = self.machines.iter().enumerate();
-            let candidates = machines.filter(|(_, machine)| machine.id == id && machine.can_start);
+            let candidates = machines.filter(|(_, machine)| {
+                machine.id == id && machine.can_start && !machine.is_abandoned
+            });
             let mut index = candidates.choose(&mut self.rng).unwrap().0;
             if id == self.machines[survivor].id {
                 index = survivor;
@@ -350,6 +362,7 @@ impl Model {
             let machine = &mut self.machines[get_index(&replica)];
             machine.replace_disk(disk);
             (machine.configured, machine.can_start) = (self.addresses.clone(), true);
+            machine.is_abandoned = false;
         }
         self.is_restoring = false;
         self.abandon_entries();
@@ -357,6 +370,14 @@ impl Model {
             "restored at {:?}",
             Vec::from_iter(self.addresses.iter().map(get_index))
         ));
+        // Nodes refuse the epoch of the backup until the operator starts another.
+        let mut restored = self
+            .addresses
+            .iter()
+            .map(|replica| &self.machines[get_index(replica)]);
+        if restored.any(|machine| machine.get_epoch() != self.latest_epoch.epoch) {
+            self.restart_in_new_epoch(None);
+        }
         None
     }
 
@@ -386,8 +407,11 @@ impl Model {
         ) = (true, true, true);
         machine.process.role = Role::Leader(Default::default());
         for (replica, disk) in backup {
-            self.start_with_override(get_index(&replica), Some(disk), excluded);
+            if get_index(&replica) != excluded {
+                self.machines[get_index(&replica)].replace_disk(disk);
+            }
         }
+        self.restart_in_new_epoch(Some(excluded));
         None
     }
 
@@ -404,34 +428,19 @@ impl Model {
         let repeats_override = self.rng.random_bool(0.5);
         self.cut_links.clear();
         for index in Vec::from_iter(self.addresses.iter().map(get_index)) {
-            self.start_with_override(index, (index != survivor).then(Disk::default), excluded);
-            self.machines[index].is_running &= repeats_override || index == excluded;
+            if index != survivor && index != excluded {
+                self.machines[index].replace_disk(Disk::default());
+            }
+            self.machines[index].is_running &= index == excluded;
+        }
+        if repeats_override {
+            self.restart_in_new_epoch(Some(excluded));
         }
         None
     }
 
-    pub(super) fn start_with_override(
-        &mut self,
-        index: usize,
-        disk: Option<Disk>,
-        excluded: usize,
-    ) {
-        if index == excluded {
-            return self.trace.push(format!("{excluded} is excluded"));
-        }
-        let excluded_ids = [self.machines[excluded].id].into();
-        let machine = &mut self.machines[index];
-        disk.into_iter().for_each(|disk| machine.replace_disk(disk));
-        machine.start_process(self.rng.random());
-        machine
-            .process
-            .recovery
-            .exclude_peers(&excluded_ids)
-            .unwrap();
-    }
-
     /// Returns a leader whose disk suffices for a rebuild.
-    fn find_survivor(&mut self) -> Option<usize> {
+    pub(super) fn find_survivor(&mut self) -> Option<usize> {
         let survivor = self.find_leader()?;
         let disk = &self.machines[survivor].disk;
         (disk.log.last()?.0 == self.acknowledged?.1).then_some(())?;

@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use cep_core::recovery::{History, Recovery};
+use cep_core::recovery::{EpochRecord, History, Recovery};
+use cep_messages::epoch::Epoch;
 use cep_messages::raft::{Incarnation, LogPosition, ProbeReply, ReplicaId, ReplicaPosition};
 use cep_transport::SchedulerAddress;
 use openraft::EntryPayload;
@@ -17,6 +18,7 @@ use crate::raft::{
 
 #[derive(Clone)]
 pub struct Disk {
+    pub epoch_record: EpochRecord,
     pub term: u64,
     /// Each entry has a random ID, since a restore reuses terms and indexes.
     pub log: Vec<(u64, Entry)>,
@@ -26,6 +28,7 @@ pub struct Disk {
 impl Default for Disk {
     fn default() -> Self {
         let mut disk = Self {
+            epoch_record: EpochRecord::default(),
             term: 0,
             log: Vec::new(),
             metadata: ClusterMetadata::default(),
@@ -108,12 +111,17 @@ pub struct Process {
 }
 
 impl Process {
-    fn new(id: ReplicaId, configured: &[SchedulerAddress], incarnation: Incarnation) -> Self {
+    fn new(
+        id: ReplicaId,
+        configured: &[SchedulerAddress],
+        incarnation: Incarnation,
+        epoch: Epoch,
+    ) -> Self {
         let peers = (0..configured.len() as u64).filter(|&peer| peer != id);
         Self {
             configured: configured.to_vec(),
             incarnation,
-            recovery: Recovery::new(incarnation, peers.collect()),
+            recovery: Recovery::new(incarnation, epoch, peers.collect()),
             reported_moves: ReportedMoves::default(),
             last_applied_move: None,
             peer_histories: BTreeMap::new(),
@@ -154,6 +162,8 @@ pub struct Machine {
     pub is_replaced: bool,
     /// Whether it has taken over its name without the intent of the operator.
     pub has_returned: bool,
+    /// Whether a rebuild has given its name to another machine, without a move. It keeps restarting.
+    pub is_abandoned: bool,
     cached_history: RefCell<Option<(HistoryKey, Rc<History>)>>,
 }
 
@@ -161,7 +171,7 @@ impl Machine {
     pub fn new(id: ReplicaId, configured: Vec<SchedulerAddress>) -> Self {
         Self {
             id,
-            process: Process::new(id, &configured, 0),
+            process: Process::new(id, &configured, 0, Epoch::default()),
             configured,
             disk: Disk::default(),
             is_running: false,
@@ -170,12 +180,13 @@ impl Machine {
             has_lost_data: true,
             is_replaced: false,
             has_returned: false,
+            is_abandoned: false,
             cached_history: RefCell::default(),
         }
     }
 
     pub fn start_process(&mut self, incarnation: Incarnation) {
-        self.process = Process::new(self.id, &self.configured, incarnation);
+        self.process = Process::new(self.id, &self.configured, incarnation, self.get_epoch());
         let stored = self.disk.metadata.clone();
         let mut replay = MoveReplay::new(stored, ClusterMetadata::default(), History::default());
         self.disk
@@ -192,6 +203,10 @@ impl Machine {
 
     pub fn get_address(&self) -> &SchedulerAddress {
         &self.configured[self.id as usize]
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.disk.epoch_record.epoch
     }
 
     pub fn has_bound(&self) -> bool {

@@ -1,10 +1,11 @@
 //! A seeded model of replicas that are replaced, rebuilt, restored, restarted and partitioned.
 //!
 //! It runs the real recovery rule, histories and rules on moves. Raft and the order in which the
-//! drivers call those rules are modelled. It has no snapshots and no override. No term may have two
-//! leaders, and only a restore of all replicas may drop an entry that a serving leader has committed.
+//! drivers call those rules are modelled. It has no snapshots. No term may have two leaders, and only a
+//! restore of a majority may drop an entry that a serving leader has committed.
 
 mod checks;
+mod epochs;
 mod faults;
 mod machine;
 mod protocol;
@@ -15,7 +16,8 @@ mod scenarios;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use cep_messages::raft::LogPosition;
+use cep_core::recovery::EpochRecord;
+use cep_messages::{epoch::Epoch, raft::LogPosition};
 use cep_transport::SchedulerAddress;
 use rand::prelude::*;
 
@@ -81,6 +83,12 @@ struct Model {
     /// The addresses that the operator intends.
     addresses: Vec<SchedulerAddress>,
     backups: Vec<Vec<(SchedulerAddress, Disk)>>,
+    /// Otherwise an epoch can have the number of an earlier one, or a lower one.
+    has_correct_clock: bool,
+    /// The operator's last `cep recover`.
+    latest_epoch: EpochRecord,
+    /// The epoch that all clients have seen. They ignore the leaders of earlier ones.
+    peer_epoch: Epoch,
     /// Nothing is promised while the operator restores one replica after another.
     is_restoring: bool,
     has_restored: bool,
@@ -105,7 +113,7 @@ impl Model {
         }));
         let machines = (0..replica_count as u64).map(|id| Machine::new(id, addresses.clone()));
         let mut rng = StdRng::seed_from_u64(seed);
-        let faults = Fault::choose_set(&mut rng);
+        let faults = Fault::choose_set(&mut rng, seed);
         Self {
             settings: Settings::choose(&mut rng),
             rng,
@@ -117,6 +125,9 @@ impl Model {
             cut_links: BTreeSet::new(),
             addresses,
             backups: Vec::new(),
+            has_correct_clock: seed.is_multiple_of(2),
+            latest_epoch: EpochRecord::default(),
+            peer_epoch: Epoch::default(),
             is_restoring: false,
             has_restored: false,
             acknowledged: None,
@@ -297,10 +308,8 @@ fn rebuild_after_an_interrupted_move_elects_a_leader() {
     }
 }
 
-/// A known issue: the excluded leader of a restore keeps running, and commits with a replica whose restart
-/// has ended the override. The third replica has an entry of a later term without a marker, and is elected.
+/// In this seed, the excluded leader of a restore keeps running, and a member of the epoch restarts.
 #[test]
-#[should_panic(expected = "LostEntry")]
 fn excluded_leader_that_runs_after_the_override_loses_no_entry() {
     check_seed(144_286);
 }

@@ -16,10 +16,13 @@ use crate::raft::{
 };
 
 impl Model {
-    pub(super) fn find_reachable(&self, sender: usize, address: &str) -> Option<usize> {
+    /// Returns the machine at `address`, if it is reachable and accepts the epoch of `sender`.
+    pub(super) fn find_reachable(&mut self, sender: usize, address: &str) -> Option<usize> {
         let receiver: usize = address.parse().ok()?;
         let is_cut = self.cut_links.contains(&(sender, receiver));
-        (self.machines[receiver].is_running && !is_cut).then_some(receiver)
+        let is_running =
+            [sender, receiver].map(|index| self.machines[index].is_running) == [true; 2];
+        (is_running && !is_cut && self.exchange_epochs(sender, receiver)).then_some(receiver)
     }
 
     pub(super) fn report_moves(&mut self, sender: usize, receiver: usize) {
@@ -56,7 +59,7 @@ impl Model {
     pub(super) fn connect_peer(&mut self, sender: usize, peer: ReplicaId) -> Option<usize> {
         let machine = &self.machines[sender];
         let (target, known) = (
-            &machine.process.configured[peer as usize],
+            machine.process.configured[peer as usize].clone(),
             machine.get_known_metadata(),
         );
         let receiver =
@@ -74,7 +77,7 @@ impl Model {
     }
 
     pub(super) fn connect_configured(&mut self, sender: usize, peer: ReplicaId) -> Option<usize> {
-        let target = &self.machines[sender].process.configured[peer as usize];
+        let target = self.machines[sender].process.configured[peer as usize].clone();
         let receiver = self.find_reachable(sender, &target.address)?;
         self.report_moves(sender, receiver);
         Some(receiver)
@@ -100,8 +103,6 @@ impl Model {
         let history = other.get_history();
         let is_compared = Rc::ptr_eq(&announced, &other.process.accepted_history);
         if !other.has_bound()
-            || !other.process.recovery.allows_leader(own.id)
-                && !self.is_broken(Rule::RefuseExcludedLeader)
             || !self.is_accepted(sender, receiver)
             || !is_compared
                 && self.has_diverged(&announced, &history)
@@ -206,7 +207,8 @@ impl Model {
             .process
             .commit_count
             .max(leader.process.applied_count);
-        follower.has_returned |= !self.addresses.contains(follower.get_address());
+        follower.has_returned |=
+            !follower.is_abandoned && !self.addresses.contains(follower.get_address());
         follower.update_recovery();
         let length = leader.disk.log.len();
         lengths.insert(peer, length);

@@ -100,10 +100,13 @@ impl Model {
             history,
             is_current,
         } = pending;
+        if is_current && !self.is_broken(Rule::LearnMovesFromReplies) {
+            self.handle_report(index, responder, metadata, &history);
+        }
+        if reply.probe.epoch != self.machines[index].get_epoch() {
+            return;
+        }
         if is_current {
-            if !self.is_broken(Rule::LearnMovesFromReplies) {
-                self.handle_report(index, responder, metadata, &history);
-            }
             self.machines[index]
                 .process
                 .peer_histories
@@ -154,6 +157,7 @@ impl Model {
             .filter(|&leader| !self.cut_links.contains(&(index, leader)))?;
         let machine = &self.machines[index];
         if machine.has_bound()
+            && machine.get_epoch() == self.machines[leader].get_epoch()
             && machine
                 .get_history()
                 .diverges_from(&self.machines[leader].get_history())

@@ -14,10 +14,9 @@ pub enum Rule {
     ConsentOnlyToConfiguredAddress,
     IgnoreDivergedReply,
     IgnoreContestedReply,
-    RefuseDivergedLeader,
     ArchiveOnlyForLaterHistory,
     CommitMarkerFirst,
-    RefuseExcludedLeader,
+    JoinOnlyInbound,
     ExpireReports,
     // Violations without the following rules are too rare for a search, so they have their own tests.
     ReturnAfterConflict,
@@ -25,11 +24,13 @@ pub enum Rule {
     ConfirmMove,
     ConfirmReturn,
     KeepReportsPerAddress,
+    RefuseOtherEpoch,
+    RefuseDivergedLeader,
 }
 
 impl Rule {
     /// Each rule, and the seed from which to search for a violation. It only shortens the test.
-    pub const SEARCHED: [(Self, u64); 17] = [
+    pub const SEARCHED: [(Self, u64); 16] = [
         (Self::RefuseReplacedSender, 0),
         (Self::IgnoreReplyFromFormerAddress, 105),
         (Self::LearnMovesFromReplies, 105),
@@ -41,12 +42,11 @@ impl Rule {
         (Self::ConsentOnlyWithoutSuccessor, 45),
         (Self::ConsentOnlyToConfiguredAddress, 110),
         (Self::IgnoreDivergedReply, 3),
-        (Self::IgnoreContestedReply, 10),
-        (Self::RefuseDivergedLeader, 3),
-        (Self::ArchiveOnlyForLaterHistory, 504),
+        (Self::IgnoreContestedReply, 1089),
+        (Self::ArchiveOnlyForLaterHistory, 873),
         (Self::CommitMarkerFirst, 98),
-        (Self::RefuseExcludedLeader, 10),
-        (Self::ExpireReports, 168),
+        (Self::JoinOnlyInbound, 19),
+        (Self::ExpireReports, 1796),
     ];
 
     /// Returns whether its absence only prevents progress.

@@ -208,28 +208,82 @@ fn report_of_a_former_machine_yields_no_low_bound() {
     });
 }
 
-/// A known issue: a rebuild gives replicas 1 and 2 the new machines 3 and 4 by configuration alone. The
-/// lost machines were only partitioned, and are a majority that cannot learn of the rebuild.
+/// A rebuild gives replicas 1 and 2 the new machines 3 and 4 by configuration alone. The lost machines
+/// were only partitioned, and are a majority that must serve. Peers that have seen the epoch refuse it,
+/// and it ends when it reaches machine 0, even if that has lost its disk.
 #[test]
-#[should_panic(expected = "LostEntry")]
 fn former_machines_that_run_after_a_rebuild_lose_no_entry() {
-    let mut model = Model::start_cluster(None);
-    let mut addresses = model.addresses.clone();
-    (addresses[1].address, addresses[2].address) = ("3".to_owned(), "4".to_owned());
-    (model.machines).extend([1, 2].map(|id| Machine::new(id, addresses.clone())));
-    model.machines[0].configured = addresses;
-    model.isolate_machines(&[0, 3, 4]);
-    model.restart_machines(&[0, 3, 4]);
-    model.run_probes(&[0, 3, 4]);
-    assert!(model.elect_and_commit(0));
-    model.elect_and_commit(1);
-    assert_eq!(model.violation, None);
+    check_scenario(Rule::JoinOnlyInbound, Violation::LostEntry, |model| {
+        model.rebuild_beside_former_machines();
+        model.isolate_machines(&[0, 3, 4]);
+        model.run_probes(&[0, 3, 4]);
+        assert!(model.elect_and_commit(0));
+        assert!(model.elect_and_commit(1) && !model.is_accepted_by_peers(1));
+        model.machines[0].replace_disk(Disk::default());
+        model.restart_machines(&[0]);
+        model.connect_peer(3, 0);
+        model.isolate_machines(&[0, 1, 2]);
+        for former in [1, 2] {
+            model.connect_peer(former, 0);
+            assert!(!model.machines[former].is_running);
+        }
+        model.restart_machines(&[1, 2]);
+        model.run_probes(&[1, 2]);
+        for _ in 0..2 {
+            model.elect_and_commit(1);
+        }
+    });
 }
 
-/// A known issue: the excluded leader of a restore keeps running, and is replaced during a partition.
-/// In a second rebuild, the reply of its successor ends the exclusion of their name.
+/// A rebuild from a backup starts no epoch. The former leader has a later term, and runs on.
 #[test]
-#[should_panic(expected = "LostEntry")]
+fn former_leader_of_the_same_epoch_overwrites_no_entry() {
+    check_scenario(Rule::RefuseDivergedLeader, Violation::LostEntry, |model| {
+        let backup = model.machines[0].disk.clone();
+        for _ in 0..4 {
+            assert!(model.elect_and_commit(FORMER));
+        }
+        model.machines[1].is_running = false;
+        (model.addresses[1].address, model.addresses[2].address) = ("3".into(), "4".into());
+        let addresses = model.addresses.clone();
+        (model.machines).extend([1, 2].map(|id| Machine::new(id, addresses.clone())));
+        model.machines[0].configured = addresses;
+        model.machines[0].replace_disk(backup);
+        model.abandon_entries();
+        model.restart_machines(&[0, 3, 4]);
+        model.run_probes(&[0, 3, 4]);
+        assert!(model.elect_and_commit(0));
+        model.commit_command(FORMER, None);
+    });
+}
+
+/// Machine 0 commits an entry with machine 4 alone, and loses its disk. The former majority reaches it,
+/// and would otherwise give it a log with which machine 3 elects it.
+#[test]
+fn former_machines_give_no_entry_to_an_emptied_member() {
+    check_scenario(Rule::RefuseOtherEpoch, Violation::LostEntry, |model| {
+        model.rebuild_beside_former_machines();
+        model.run_probes(&[0, 3, 4]);
+        model.isolate_machines(&[0, 4]);
+        assert!(model.elect_and_commit(0));
+        model.machines[0].replace_disk(Disk::default());
+        model.restart_machines(&[0]);
+        model.isolate_machines(&[0, 3, 4]);
+        let record = model.latest_epoch.clone();
+        model.handle_epoch(0, &record, true);
+        model.run_probes(&[0]);
+        model.isolate_machines(&[0, 1, 2]);
+        for _ in 0..2 {
+            model.elect_and_commit(1);
+        }
+        model.isolate_machines(&[0, 3]);
+        model.elect_and_commit(0);
+    });
+}
+
+/// The excluded leader of a restore keeps running, and is replaced during a partition. A second
+/// recovery, with an empty disk, excludes its name again while its successor runs too.
+#[test]
 fn excluded_machine_that_runs_after_its_replacement_loses_no_entry() {
     let mut model = Model::start_cluster(None);
     let backups = [0, 1].map(|index| model.machines[index].disk.clone());
@@ -239,17 +293,21 @@ fn excluded_machine_that_runs_after_its_replacement_loses_no_entry() {
     }
     model.isolate_machines(&[FORMER]);
     for (index, backup) in backups.into_iter().enumerate() {
-        model.start_with_override(index, Some(backup), FORMER);
+        model.machines[index].replace_disk(backup);
     }
     model.abandon_entries();
+    model.restart_in_new_epoch(Some(FORMER));
     model.machines[FORMER].process.is_excluded = true;
     model.run_probes(&[0, 1]);
     assert!(model.elect_and_commit(0));
     model.start_successor();
     assert!(model.commit_command(0, None));
-    model.start_with_override(1, Some(Disk::default()), FORMER);
+    model.machines[1].replace_disk(Disk::default());
+    model.restart_machines(&[1]);
+    model.start_epoch(&[1, 0], 2);
     model.run_probes(&[1]);
     model.machines[FORMER].is_running = true;
-    model.commit_command(FORMER, None);
-    assert_eq!(model.violation, None);
+    assert!(!model.commit_command(FORMER, None));
+    model.check_progress();
+    assert_eq!(model.violation, None, "{:?}", model.trace);
 }

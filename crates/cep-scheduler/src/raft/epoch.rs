@@ -1,0 +1,149 @@
+//! A replica's cluster epoch: stores what the recovery rule adopts, and raises the vote to it.
+//!
+//! The epoch is in the log file, before the first vote of its terms. No vote or entry of an epoch is
+//! therefore durable without it.
+
+use std::time::{Duration, Instant};
+
+use cep_core::recovery::{EpochAction, EpochRecord, Recovery};
+use cep_messages::{
+    epoch::{Epoch, EpochRefusal},
+    raft::ReplicaId,
+};
+use openraft::{async_runtime::WatchReceiver, raft::VoteRequest};
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, watch};
+
+use super::{
+    network::Refusal,
+    storage::LogStore,
+    types::{LogId, Raft, TypeConfig, decode_term},
+};
+use crate::Error;
+
+/// How long the status shows a peer's refusal. Peers repeat it every 2 s or more often.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) struct EpochTracker {
+    id: ReplicaId,
+    recovery: watch::Sender<Recovery>,
+    log: LogStore,
+    /// A later epoch that this process cannot join.
+    excluding_epoch: SetOnce<Epoch>,
+    /// The recent refusal with the highest epoch, and its time.
+    refusal: Mutex<Option<(EpochRefusal, Instant)>>,
+}
+
+impl EpochTracker {
+    pub fn new(id: ReplicaId, recovery: watch::Sender<Recovery>, log: LogStore) -> Self {
+        Self {
+            id,
+            recovery,
+            log,
+            excluding_epoch: SetOnce::new(),
+            refusal: Mutex::default(),
+        }
+    }
+
+    pub fn get_epoch(&self) -> Epoch {
+        self.recovery.borrow().epoch()
+    }
+
+    /// Returns whether the vote has reached the terms of the epoch.
+    pub fn is_vote_raised(&self) -> bool {
+        self.get_epoch().get_first_term() <= self.log.get_position().term
+    }
+
+    /// Handles the `record` that `sender` has stored, and has sent in a request if it `is_inbound`.
+    /// Fails unless both are in that epoch afterwards.
+    pub fn handle_record(
+        &self,
+        sender: &str,
+        record: &EpochRecord,
+        is_inbound: bool,
+    ) -> Result<(), Refusal> {
+        let epoch = record.epoch;
+        if epoch == self.get_epoch() {
+            return Ok(());
+        }
+        self.recovery.send_if_modified(|recovery| {
+            let action = recovery.handle_epoch(self.id, record, is_inbound);
+            match action {
+                EpochAction::Adopt => {
+                    tracing::warn!(%epoch, sender, "entering the epoch of a `cep recover`");
+                    self.log.save_epoch(record.clone());
+                }
+                EpochAction::Stop => _ = self.excluding_epoch.set(epoch),
+                EpochAction::Ignore => {}
+            }
+            action == EpochAction::Adopt
+        });
+        if epoch == self.get_epoch() {
+            return Ok(());
+        }
+        self.record_refusal(sender, epoch);
+        Err(Refusal::OtherEpoch(self.log.get_epoch_record()))
+    }
+
+    /// Notes that `peer` has seen `epoch`, if that makes it refuse this replica.
+    pub fn record_refusal(&self, peer: &str, epoch: Epoch) {
+        let previous = self.get_refusal().map(|refusal| refusal.epoch);
+        if epoch.accepts(self.get_epoch())
+            || previous.is_some_and(|other| other.number > epoch.number)
+        {
+            return;
+        }
+        let refusal = EpochRefusal {
+            peer: peer.to_owned(),
+            epoch,
+        };
+        if previous.is_none() {
+            tracing::warn!(
+                "this scheduler is in epoch {}, but {refusal}",
+                self.get_epoch()
+            );
+        }
+        *self.refusal.lock() = Some((refusal, Instant::now()));
+    }
+
+    /// Returns a recent refusal that still applies.
+    pub fn get_refusal(&self) -> Option<EpochRefusal> {
+        let (refusal, time) = self.refusal.lock().clone()?;
+        (time.elapsed() < REFUSAL_LIFETIME && !refusal.epoch.accepts(self.get_epoch()))
+            .then_some(refusal)
+    }
+
+    /// Returns once an epoch has started without this process, while it took part in Raft.
+    pub async fn wait_for_exclusion(&self) -> Error {
+        Error::Excluded(*self.excluding_epoch.wait().await)
+    }
+
+    /// Raises the vote of the running `raft` to each epoch that this replica adopts. Returns its failure.
+    pub async fn raise_votes(&self, raft: &Raft) -> Error {
+        let mut recovery = self.recovery.subscribe();
+        loop {
+            if self.is_vote_raised() {
+                // `self` has the sender.
+                let _ = recovery.changed().await;
+            } else if let Err(error) = raft.vote(self.create_vote_request(raft)).await {
+                return Error::from_raft(error);
+            } else {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// openraft changes its vote only on a request. This one overrides the current leader's lease, and
+    /// names another candidate, since a leader that votes for itself keeps its state as leader.
+    fn create_vote_request(&self, raft: &Raft) -> VoteRequest<TypeConfig> {
+        let first_term = self.get_epoch().get_first_term();
+        let is_own_term = decode_term(first_term).leader_id.node_id == self.id;
+        let vote = decode_term(first_term + u64::from(is_own_term));
+        VoteRequest {
+            vote,
+            last_log_id: Some(LogId::new(vote.leader_id, 0)),
+            leadership_transfer_from: Some(raft.metrics().borrow_watched().vote),
+        }
+    }
+}
