@@ -25,6 +25,10 @@ use crate::raft::{
 /// The timeout of a small request. It is far above the heartbeat interval, because a response
 /// waits for the receiver's fsync.
 const RPC_TIMEOUT: Duration = Duration::from_secs(3);
+/// A heartbeat is repeated after this many times the duration of the previous one, or after its `soft_ttl`.
+const HEDGE_DELAY_FACTOR: u32 = 3;
+/// The limit of that delay. The second attempt must end within the leader's lease.
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// A vote is not repeated, so its timeout must exceed the slowest fsync that permits an election.
 const VOTE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The constant delay after a failed request, so that a restarted replica catches up at once.
@@ -42,6 +46,7 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
         Network {
             context: self.0.clone(),
             target,
+            heartbeat_duration: Duration::ZERO,
         }
     }
 }
@@ -49,6 +54,8 @@ impl RaftNetworkFactory<TypeConfig> for NetworkFactory {
 pub(in crate::raft) struct Network {
     context: Arc<ReplicaContext>,
     target: ReplicaId,
+    /// The duration of the last request without entries.
+    heartbeat_duration: Duration,
 }
 
 impl Network {
@@ -121,17 +128,29 @@ impl RaftNetworkV2<TypeConfig> for Network {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<TypeConfig>,
-        _option: RPCOption,
+        option: RPCOption,
     ) -> Result<AppendResult<TypeConfig>, RPCError<TypeConfig>> {
         self.context.check_disk().map_err(RpcError::from)?;
         let timeout = get_timeout(request.entries.iter().map(estimate_entry_bytes).sum());
-        let (client, started_at) = (self.get_client(), Instant::now());
+        let (client, started_at) = (&self.context.peers[&self.target], Instant::now());
         let has_entries = !request.entries.is_empty();
         if !has_entries && client.delivery.lock().suspends_heartbeats(started_at) {
             let refusal = Refusal::from_failure("its entries do not reach the follower");
             return Err(RpcError::from(refusal).into());
         }
-        let result = client.call(&Request::Append(request), timeout).await;
+        let request = Request::Append(request);
+        let result = if has_entries {
+            client.call(&request, timeout).await
+        } else {
+            // openraft sends no heartbeat until this one returns, so it asks for a timeout of `soft_ttl`.
+            // That is less than many round trips, so the request is repeated instead of abandoned.
+            let delay = (self.heartbeat_duration * HEDGE_DELAY_FACTOR)
+                .min(MAX_HEDGE_DELAY)
+                .max(option.soft_ttl());
+            let result = client.call_hedged(&request, delay, timeout).await;
+            self.heartbeat_duration = started_at.elapsed();
+            result
+        };
         match result {
             Ok(_) => client
                 .delivery
@@ -192,5 +211,46 @@ impl RaftNetworkV2<TypeConfig> for Network {
             self.context.snapshot_request.notify_one();
         }
         Ok(SnapshotResponse::new(result.map_err(RPCError::from)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use cep_messages::raft::{LogPosition, ProbeReply};
+
+    use super::*;
+    use crate::raft::open_replica;
+
+    /// openraft's documentation says that an unreachable peer grants a pre-vote, and its source does not.
+    /// Otherwise a partitioned replica would raise its term, and depose the leader when it returns.
+    #[tokio::test]
+    async fn unreachable_peer_grants_no_pre_vote() {
+        let directory = tempfile::tempdir().unwrap();
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let node = open_replica(directory.path(), &listeners, 0, 0).await;
+        let (context, [_, peer_listener]) = (&node.replica.context, listeners);
+        let position = context.storage.log.get_position();
+        context.recovery.send_modify(|recovery| {
+            let reply = ProbeReply {
+                probe: recovery.get_probe().unwrap(),
+                incarnation: 1,
+                position,
+                committed: Some(LogPosition::default()),
+            };
+            recovery.handle_reply(1, reply);
+        });
+        peer_listener.set_nonblocking(true).unwrap();
+        let peer_listener = tokio::net::TcpListener::from_std(peer_listener).unwrap();
+
+        let _raft = node.replica.start_raft(position).await.unwrap();
+
+        // Each pre-vote opens a connection, which closes before the handshake.
+        for _ in 0..3 {
+            let accept = tokio::time::timeout(VOTE_TIMEOUT, peer_listener.accept());
+            drop(accept.await.unwrap().unwrap());
+        }
+        assert_eq!(context.storage.log.get_position(), position);
     }
 }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use super::delivery::DeliveryMonitor;
 use super::exchange::send_request;
+use super::hedge::hedge_request;
 use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{epoch::EpochTracker, metadata::ClusterMetadata, storage::Storage};
 
@@ -290,6 +291,22 @@ impl PeerClient {
         }
         self.call_and_release(self.connect().await?, request, timeout)
             .await
+    }
+
+    /// Like [`Self::call`], and sends `request` on a new connection too if it has no response after `delay`.
+    pub async fn call_hedged(
+        &self,
+        request: &Request,
+        delay: Duration,
+        timeout: Duration,
+    ) -> Result<Response, RpcError> {
+        let second = async {
+            let connection = self.connect().await?;
+            // The other connections may be stuck too.
+            self.idle_connections.lock().clear();
+            self.call_and_release(connection, request, timeout).await
+        };
+        hedge_request(self.call(request, timeout), delay, second).await
     }
 
     /// Keeps one connection open, also across restarts of the peer.

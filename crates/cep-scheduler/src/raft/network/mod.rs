@@ -4,6 +4,7 @@ mod adapter;
 mod client;
 mod delivery;
 mod exchange;
+mod hedge;
 mod messages;
 mod server;
 
