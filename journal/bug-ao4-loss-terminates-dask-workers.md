@@ -1,4 +1,4 @@
-# AO4: a loss terminates the workers of dask.distributed (open)
+# AO4: a loss terminates the workers of dask.distributed
 
 **Found by.** The model tester `clients`.
 
@@ -8,7 +8,11 @@ exited, and the future was still pending after 75 s. Commit e2b03d5 does the sam
 **Cause.** xarray's `PickleableFileManager` opens its file while it is unpickled. `UnavailableError` is therefore raised outside the
 task, and a dask worker closes after such an exception.
 
-**Untried fixes.** Pickling the cached blocks would add up to 4 MiB for each file to a graph, make dask's tokens depend on the cache, and
-still miss an evicted header. Patching that class to open lazily depends on its private state, and affects every healthy read.
+**Fix.** Unpickling a file of cep patches that class. If opening raises a `CepError`, the manager keeps its pickled state and tries again
+at each use, so the task raises. Healthy reads and other filesystems take the original path. The script now gets `UnavailableError`
+after 20 s, with both workers running. xarray 2025.3.1 also hashed the file while unpickling, so a file now knows its `details`.
 
-**Test.** `python/loss_terminates_dask_workers.py`, expected to fail.
+**Rejected fixes.** Pickling the cached blocks would add up to 4 MiB for each file to a graph, make dask's tokens depend on the cache, and
+still miss an evicted header. Making that class always open lazily depends on its private state, and affects every healthy read.
+
+**Test.** `python/loss_terminates_dask_workers.py`, and `test_failure_during_unpickling_is_raised_by_the_read`.

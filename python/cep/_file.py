@@ -9,6 +9,7 @@ from typing import Any
 from fsspec.caching import BaseCache, MMapCache, register_cache
 from fsspec.spec import AbstractBufferedFile, make_instance
 
+from cep._xarray_patches import defer_open_errors
 from cep.client import read_with_block, try_read
 
 _MAX_READ_AHEAD_BLOCK_COUNT = 16
@@ -144,6 +145,8 @@ class CepFile(AbstractBufferedFile):
 
     def __init__(self, *arguments: object, **options: object) -> None:
         super().__init__(*arguments, **options)
+        # fsspec would look these up for `hash`, which older xarray calls while it is unpickled.
+        self.details = {"name": self.path, "type": "file", "size": self.size}
         if isinstance(self.cache, SmallReadCache):
             self.cache.try_fetch = partial(try_read, self.fs.client, self.path)
             self.cache.fetch_with_block = partial(read_with_block, self.fs.client, self.path)
@@ -169,6 +172,10 @@ class CepFile(AbstractBufferedFile):
         cache_type = SmallReadCache.name if self.cache is None else self.cache.name
         options = {"block_size": self.blocksize, "cache_type": cache_type, "size": self.size}
         return make_instance, (type(self), (self.fs, self.path), options), {"loc": self.loc}
+
+    def __setstate__(self, state: dict[str, int]) -> None:
+        self.loc = state["loc"]
+        defer_open_errors()
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         content: bytes = self.fs.client.read(self.path, start, end)

@@ -163,6 +163,17 @@ def test_netcdf(version: str, reader: str, error_type: type[Exception]) -> None:
     check_each_failure(read_file, error_type)
 
 
+def test_failure_during_unpickling_is_raised_by_the_read(version: str) -> None:
+    with xr.open_dataset(f"cep://{version}/a.nc", engine="h5netcdf", cache=False) as dataset:
+        pickled = pickle.dumps(dataset.v)
+    with inject_failure(cep.UnavailableError("injected"), 0, sys.maxsize):
+        copies = [variable := pickle.loads(pickled), pickle.loads(pickle.dumps(variable))]
+        with pytest.raises(cep.UnavailableError):
+            variable.load()
+    for copy in copies:
+        xr.testing.assert_equal(copy, ORIGINAL.v)
+
+
 def test_exception_types_do_not_depend_on_imports(cluster: LocalCluster, tmp_path: Path) -> None:
     """The package `zarr` here has the layout of version 2."""
     (tmp_path / "zarr").mkdir()
