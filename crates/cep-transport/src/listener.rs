@@ -6,8 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 
-/// The requested length of a listener's accept queue. Linux caps it at `net.core.somaxconn`.
-const LISTEN_BACKLOG: u32 = 32_768;
+/// Linux lowers this to `net.core.somaxconn`, which is thus the length of a listener's accept queue.
+/// It drops the SYNs of further clients, which repeat them. `deploy/90-cep.conf` raises the limit.
+const LISTEN_BACKLOG: u32 = i32::MAX as u32;
 
 /// Listens on `address` with `SO_REUSEADDR` and the longest accept queue that the kernel allows.
 ///
