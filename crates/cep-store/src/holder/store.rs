@@ -193,13 +193,6 @@ impl HolderStore {
         ids.map(|id| id..id + 1).collect()
     }
 
-    /// Returns the segments of `version` that the node serves from volatile storage. Does no I/O.
-    pub fn list_volatile_segments(&self, version: VersionId) -> RangeSet {
-        let held = self.get_version(version);
-        held.map(|held| held.list_volatile_segments())
-            .unwrap_or_default()
-    }
-
     /// Returns the versions that the node serves.
     pub fn list_held_versions(&self) -> Vec<VersionId> {
         self.versions.read().keys().copied().collect()
