@@ -1,6 +1,7 @@
 //! State machines of schedulers and peers, without I/O.
 
 pub mod catalog;
+mod counter_history;
 pub mod heartbeats;
 pub mod leader;
 pub mod monitor;

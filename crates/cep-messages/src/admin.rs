@@ -233,8 +233,9 @@ impl Overview {
 pub struct TotalProgress {
     pub requested_bytes: u64,
     pub held_bytes: u64,
+    /// The mean of the last seconds, including the requests that have ended in them.
     pub download_bytes_per_s: u64,
-    /// The longest time that one request needs at its current rate. `None` if one cannot finish so.
+    /// The time until the last request ends at the current rates. `None` if one cannot finish so.
     pub remaining_s: Option<u64>,
 }
 

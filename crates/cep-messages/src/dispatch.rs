@@ -12,6 +12,7 @@
 //!   wait for leaves that one of its own assignments with a lower `rank` has yet to deliver.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use cep_layout::{Extent, NodeId, PeerId, RangeSet, SegmentId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,28 @@ pub enum WorkerReport {
     Progress(Progress),
     /// It is sent when the `current` nodes change.
     Unreachable(UnreachableNodes),
+    Download(Download),
+}
+
+/// A receiver sends a [`Download`] after its first snapshot, and at this interval while bytes arrive.
+pub const DOWNLOAD_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A receiver's counters for the status. It replaces the previous one, and the planner ignores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Download {
+    /// The selected bytes that the receiver holds, including resumed ones.
+    pub held_bytes: u64,
+    /// The selected bytes that have arrived in this run, for the last seconds and the oldest first.
+    pub received_bytes: Vec<CounterSample>,
+    /// The download limit that the user has set.
+    pub max_bytes_per_s: Option<u64>,
+}
+
+/// The value that a cumulative counter had some time before the report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CounterSample {
+    pub age_ms: u32,
+    pub value: u64,
 }
 
 /// The holders to which a receiver's path has failed.
@@ -117,7 +140,7 @@ impl WorkerReport {
         match self {
             Self::Snapshot(snapshot) => snapshot.window.as_ref(),
             Self::Progress(progress) => progress.window.as_ref(),
-            Self::Unreachable(_) => None,
+            Self::Unreachable(_) | Self::Download(_) => None,
         }
     }
 }

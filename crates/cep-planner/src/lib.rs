@@ -39,6 +39,6 @@ mod storage;
 mod time_scale;
 mod version;
 
-pub use planner::{Planner, RegionDemand};
+pub use planner::{Planner, RegionDemand, Throughput};
 pub use settings::{Settings, SettingsError};
 pub use state::Output;

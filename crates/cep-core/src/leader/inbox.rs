@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use cep_layout::VersionId;
 use cep_messages::dispatch::{
-    Holdings, Progress, Snapshot, UnreachableNodes, UploadLoad, WorkerReport,
+    Download, Holdings, Progress, Snapshot, UnreachableNodes, UploadLoad, WorkerReport,
 };
 use cep_messages::session::{HolderReport, Report};
 use rustc_hash::FxHashMap;
@@ -70,6 +70,7 @@ struct MergedReports {
     snapshot: Option<Snapshot>,
     progress: Option<Progress>,
     unreachable: Option<UnreachableNodes>,
+    download: Option<Download>,
     holdings: BTreeMap<VersionId, Holdings>,
     upload_load: Option<UploadLoad>,
     cache: MergedCacheReports,
@@ -154,7 +155,10 @@ impl<A> Mailbox<A> {
             Input::LeaseExpiry => self.end = Some(input),
             Input::Close => {
                 (self.attachment, self.end) = (None, Some(input));
-                self.reports = MergedReports::default();
+                self.reports = MergedReports {
+                    download: self.reports.download.take(),
+                    ..MergedReports::default()
+                };
             }
             Input::Report(report) => self.merge_report(report),
         }
@@ -177,6 +181,7 @@ impl<A> Mailbox<A> {
                 reports.snapshot = Some(snapshot);
             }
             Report::Worker(WorkerReport::Unreachable(nodes)) => reports.unreachable = Some(nodes),
+            Report::Worker(WorkerReport::Download(download)) => reports.download = Some(download),
             Report::Holder(HolderReport::Holdings(holdings)) => {
                 reports.holdings.insert(holdings.version, holdings);
             }
@@ -191,7 +196,8 @@ impl<A> Mailbox<A> {
             .into_iter()
             .chain(reports.snapshot.map(WorkerReport::Snapshot))
             .chain(reports.progress.map(WorkerReport::Progress))
-            .chain(reports.unreachable.map(WorkerReport::Unreachable));
+            .chain(reports.unreachable.map(WorkerReport::Unreachable))
+            .chain(reports.download.map(WorkerReport::Download));
         let holder_reports = (reports.holdings.into_values().map(HolderReport::Holdings))
             .chain(reports.upload_load.map(HolderReport::UploadLoad))
             .chain(reports.cache.into_reports().map(HolderReport::Cache));

@@ -11,10 +11,12 @@ mod cache;
 mod inbox;
 mod lost_cells;
 mod observation;
+mod rates;
 mod revocation;
 mod step_budget;
 #[cfg(test)]
 mod tests;
+mod total_progress;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -36,6 +38,7 @@ use cache::Caches;
 pub use cep_planner::Settings as PlannerSettings;
 pub use inbox::{Inbox, Input};
 pub use observation::{HolderObservation, Observation};
+use rates::Rates;
 pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
 
 use crate::state::ClusterState;
@@ -87,6 +90,7 @@ struct HolderSession {
 pub struct Leader {
     planner: Planner,
     caches: Caches,
+    rates: Rates,
     sessions: FxHashMap<SessionId, Session>,
     by_subject: BTreeMap<Subject, SessionId>,
     by_peer: FxHashMap<PeerId, SessionId>,
@@ -117,6 +121,7 @@ impl Leader {
         Self {
             planner: Planner::with_settings(term, settings),
             caches: Caches::default(),
+            rates: Rates::default(),
             sessions: FxHashMap::default(),
             by_subject: BTreeMap::new(),
             by_peer: FxHashMap::default(),
@@ -156,6 +161,11 @@ impl Leader {
             return;
         };
         match (report, &mut session.kind) {
+            (Report::Worker(WorkerReport::Download(download)), _) => {
+                if matches!(session.subject, Subject::Request(_)) {
+                    self.rates.handle_download(now, session.peer, &download);
+                }
+            }
             (Report::Worker(report), SessionKind::Receiver { has_snapshot, .. }) => {
                 let is_first = !*has_snapshot;
                 *has_snapshot |= matches!(report, WorkerReport::Snapshot(_));
@@ -181,6 +191,7 @@ impl Leader {
             }
             (Report::Holder(HolderReport::UploadLoad(load)), SessionKind::Holder(_)) => {
                 self.planner.handle_upload_load(now, session.peer, load);
+                self.rates.handle_upload(now, session.peer, load);
             }
             (Report::Holder(HolderReport::Cache(report)), SessionKind::Holder(holder)) => {
                 self.caches.handle_report(now, holder.node, report);
@@ -197,6 +208,7 @@ impl Leader {
         self.by_subject.remove(&session.subject);
         self.by_peer.remove(&session.peer);
         self.planner.remove_peer(now, session.peer);
+        (self.rates).handle_detachment(now, session.peer, |peer| self.by_peer.contains_key(&peer));
         match session.subject {
             Subject::Request(request) => {
                 self.worker_session_count -= 1;

@@ -4,13 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{Location, NodeId, RequestId, VersionId};
+use cep_layout::{Location, NodeId, PeerId, RequestId, VersionId};
 use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress, TotalProgress};
 use cep_messages::cache::CacheSize;
 use cep_messages::dispatch::Holdings;
 use cep_messages::session::Subject;
+use cep_planner::Throughput;
 
 use super::{Leader, SessionKind};
+
+/// From this share of its download limit, which also covers proofs, a request counts as limited by it.
+const LIMITED_RATE_SHARE: f64 = 0.8;
 
 /// A copy of the leader's volatile knowledge.
 #[derive(Default)]
@@ -65,8 +69,11 @@ impl Leader {
         };
         for session in self.iter_holder_sessions() {
             if let SessionKind::Holder(holder) = &session.kind {
+                let upload_rate = self.rates.measure_upload_rate(now, session.peer);
                 let node = HolderObservation {
-                    load: self.planner.get_holder_load(session.peer),
+                    load: self
+                        .planner
+                        .get_holder_load(session.peer, upload_rate as u64),
                     cache: self.caches.get_size(holder.node),
                     holdings: holder.holdings.clone(),
                 };
@@ -76,30 +83,22 @@ impl Leader {
         observation
     }
 
-    /// Sums the progress of `requests`, each with its requested bytes, that have a session.
-    pub fn sum_progress(&self, requests: &[(RequestId, u64)]) -> TotalProgress {
-        let mut total = TotalProgress {
-            remaining_s: Some(0),
-            ..TotalProgress::default()
-        };
-        for &(request, requested_bytes) in requests {
-            let session = self.get_session(Subject::Request(request));
-            if let Some((held_bytes, bytes_per_s)) =
-                session.and_then(|session| self.planner.get_download(session.peer))
-            {
-                total.requested_bytes += requested_bytes;
-                total.held_bytes += held_bytes.min(requested_bytes);
-                total.download_bytes_per_s += bytes_per_s;
-                let has_loss = session.is_some_and(|session| session.has_lost_cells);
-                let remaining_s = match requested_bytes.saturating_sub(held_bytes) {
-                    0 => Some(0),
-                    missing_bytes => missing_bytes.checked_div(bytes_per_s).filter(|_| !has_loss),
-                };
-                let times = total.remaining_s.zip(remaining_s);
-                total.remaining_s = times.map(|(longest, own)| longest.max(own));
-            }
+    /// Returns what the receiver `peer` has counted.
+    pub(super) fn measure_throughput(&self, now: Duration, peer: PeerId) -> Throughput {
+        let rate = self.rates.measure_download_rate(now, [peer].into_iter());
+        let limit = self
+            .rates
+            .get_download(peer)
+            .and_then(|download| download.max_bytes_per_s);
+        Throughput {
+            bytes_per_s: rate.ceil() as u64,
+            is_at_limit: limit.is_some_and(|limit| rate >= LIMITED_RATE_SHARE * limit as f64),
         }
-        total
+    }
+
+    /// Returns whether the link or the disk of `source` delays its receivers.
+    pub(super) fn is_saturated(&self, now: Duration, source: PeerId) -> bool {
+        self.rates.is_saturated(now, source) || self.planner.is_relay_saturated(source)
     }
 
     /// Returns the location of `subject`, if it has a session.
@@ -125,10 +124,15 @@ impl Leader {
     /// Returns the progress of an active request.
     pub fn get_progress(&self, now: Duration, request: RequestId) -> RequestProgress {
         if let Some(session) = self.get_session(Subject::Request(request)) {
-            let mut progress = self
+            let throughput = self.measure_throughput(now, session.peer);
+            let is_saturated = |source| self.is_saturated(now, source);
+            let progress = self
                 .planner
-                .get_request_status(session.peer)
-                .unwrap_or_default();
+                .get_request_status(session.peer, throughput, is_saturated);
+            let mut progress = progress.unwrap_or_default();
+            if let Some(download) = self.rates.get_download(session.peer) {
+                progress.held_bytes = progress.held_bytes.max(download.held_bytes);
+            }
             if let Bottleneck::Node { id, name } = &mut progress.bottleneck
                 && let Some(session) = self.get_session(Subject::Node(*id))
                 && let SessionKind::Holder(holder) = &session.kind

@@ -115,7 +115,7 @@ impl OverviewDraft {
         let (requests, versions): (Vec<_>, Vec<_>) = (requests.collect(), versions.collect());
         let active_requests = std::mem::take(&mut self.active_requests);
         move |leader, now| Observation {
-            total_progress: leader.sum_progress(&active_requests),
+            total_progress: leader.sum_progress(now, &active_requests),
             ..leader.observe(now, &requests, &versions)
         }
     }

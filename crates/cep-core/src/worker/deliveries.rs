@@ -62,6 +62,8 @@ impl Worker {
         }
         self.availability.has_relay |= pull.node.is_none();
         self.held_bytes += delivery.selected_bytes;
+        self.download_reporter
+            .record_delivery(now, delivery.selected_bytes);
         let unserved_bytes = pull.byte_count.saturating_sub(delivery.wire_bytes);
         self.next_pull_at = self
             .next_pull_at

@@ -8,6 +8,7 @@ mod assignment;
 mod availability;
 mod coverage;
 mod deliveries;
+mod download_reporter;
 mod late_pulls;
 mod positions;
 mod pulls;
@@ -40,6 +41,7 @@ pub use availability::{
 pub use coverage::ClaimedBlock;
 use coverage::Coverage;
 pub use deliveries::Delivery;
+use download_reporter::DownloadReporter;
 use pulls::OutstandingPull;
 pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
@@ -115,6 +117,7 @@ pub struct Worker {
     availability: Availability,
     report: Report,
     reporter: Reporter,
+    download_reporter: DownloadReporter,
     upload_load: UploadLoad,
     /// Whether a leader has acknowledged the request, in this run or an earlier one.
     is_acknowledged: bool,
@@ -163,6 +166,7 @@ impl Worker {
             availability: Availability::new(now, started_at, seed),
             report: Report::default(),
             reporter: Reporter::new(now),
+            download_reporter: DownloadReporter::new(now),
             upload_load: UploadLoad::default(),
             is_acknowledged: false,
             route_search_at: now,
@@ -230,6 +234,7 @@ impl Worker {
             self.wait_for_route(self.checked_at, REROUTING_TIMEOUT);
         }
         self.reporter.set_attached(true);
+        self.download_reporter.handle_attached();
     }
 
     /// No leader has answered this run, but one has acknowledged the request in an earlier run.
@@ -313,6 +318,7 @@ impl Worker {
                 self.end_assignments();
             }
             self.report(now);
+            self.report_download(now);
         }
         self.actions.pop_front()
     }
@@ -321,7 +327,10 @@ impl Worker {
     pub fn poll_timeout(&self) -> Duration {
         let report_at = self.get_next_report().map(|(_, time)| time);
         let pull_at = self.may_pull.then_some(self.next_pull_at);
-        let timeouts = report_at.into_iter().chain(pull_at);
+        let timeouts = report_at
+            .into_iter()
+            .chain(pull_at)
+            .chain(self.get_download_report_time());
         timeouts.fold(self.get_next_check(), Duration::min)
     }
 

@@ -71,6 +71,25 @@ impl Worker {
         self.actions.push_back(Action::Report(report));
     }
 
+    pub(super) fn get_download_report_time(&self) -> Option<Duration> {
+        let time =
+            (self.download_reporter).get_report_time(self.held_bytes, self.coverage.is_complete());
+        time.filter(|_| self.reporter.is_synchronized())
+    }
+
+    /// Queues the counters for the status if they are due.
+    pub(super) fn report_download(&mut self, now: Duration) {
+        if self
+            .get_download_report_time()
+            .is_some_and(|time| time <= now)
+        {
+            let download =
+                (self.download_reporter).take_report(now, self.held_bytes, self.download_limit);
+            self.actions
+                .push_back(Action::Report(WorkerReport::Download(download)));
+        }
+    }
+
     fn take_snapshot(&mut self) -> Snapshot {
         self.reporter.ended_assignments.clear();
         self.coverage.take_completed_cells();

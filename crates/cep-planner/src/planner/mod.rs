@@ -19,6 +19,7 @@ use crate::routing::Budget;
 use crate::settings::Settings;
 use crate::stages::Stages;
 use crate::state::{Output, State};
+pub use status::Throughput;
 
 /// The interval of the periodic work, unless that is more than half a round or less than 1/16.
 const TICK_S: f64 = 0.1;

@@ -48,6 +48,7 @@ impl Planner {
             }
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
+            WorkerReport::Download(_) => {}
             WorkerReport::Unreachable(nodes) => {
                 let failed_nodes = &mut self.state.histories[key].failed_nodes;
                 if failed_nodes.len() < MAX_WATCHED_NODE_COUNT {

@@ -6,11 +6,27 @@ use cep_layout::{PeerId, RangeSet, VersionId};
 use cep_messages::admin::{Bottleneck, NodeLoad, RequestProgress};
 
 use super::{Planner, RegionDemand};
+use crate::assignments::{ActiveAssignment, Piece};
 use crate::cells;
 use crate::peers::PeerKey;
 
 /// The limit of the regions, and that of the relays, that [`Planner::is_unrelayed`] examines.
 const MAX_EXAMINED_COUNT: usize = 1024;
+
+/// The most sources that the search for a saturated one follows upstream.
+const MAX_CHAIN_LENGTH: usize = 32;
+
+/// A receiver's own link counts as its limit from this share of its estimated capacity.
+const BUSY_DOWNLINK_SHARE: f64 = 0.8;
+
+/// What a receiver has recently counted.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Throughput {
+    /// The selected bytes that arrive per second.
+    pub bytes_per_s: u64,
+    /// Whether that is about the limit that its user has set.
+    pub is_at_limit: bool,
+}
 
 fn count_distinct(keys: impl Iterator<Item = PeerKey>) -> u32 {
     let mut keys: Vec<_> = keys.collect();
@@ -72,32 +88,59 @@ impl Planner {
         true
     }
 
-    /// Returns the bytes that a receiver holds, and those that it receives per second.
-    pub fn get_download(&self, peer: PeerId) -> Option<(u64, u64)> {
-        let (state, key) = (&self.state, self.find_receiver(peer)?);
-        let meter = state.network.get_download_meter(key);
-        let bytes_per_s = meter.get_throughput(state.now, state.time_scale.round_s) as u64;
-        Some((self.held_bytes.get(key).copied().unwrap_or(0), bytes_per_s))
-    }
-
-    /// Returns the progress of a receiver, and what limits it.
-    pub fn get_request_status(&self, peer: PeerId) -> Option<RequestProgress> {
-        let (state, key) = (&self.state, self.find_receiver(peer)?);
-        let account = &state.assignments[key];
-        let (held_bytes, download_bytes_per_s) = self.get_download(peer)?;
+    /// Returns the progress of a receiver, and what limits it. `is_saturated` tests a source.
+    pub fn get_request_status(
+        &self,
+        peer: PeerId,
+        throughput: Throughput,
+        is_saturated: impl Fn(PeerId) -> bool,
+    ) -> Option<RequestProgress> {
+        let key = self.find_receiver(peer)?;
+        let account = &self.state.assignments[key];
         Some(RequestProgress {
-            held_bytes,
+            held_bytes: self.held_bytes.get(key).copied().unwrap_or(0),
             assigned_bytes: account.assigned_bytes,
             source_count: count_distinct(
                 account.assignments.iter().map(|active| active.get_source()),
             ),
-            download_bytes_per_s,
-            bottleneck: self.find_bottleneck(key),
+            download_bytes_per_s: throughput.bytes_per_s,
+            bottleneck: self.find_bottleneck(key, throughput, is_saturated),
         })
     }
 
+    /// Returns the processes that a receiver pulls from or, without an assignment, some holders of its cells.
+    pub fn list_sources(&self, peer: PeerId) -> Vec<PeerId> {
+        let Some(key) = self.find_receiver(peer) else {
+            return Vec::new();
+        };
+        let (state, request) = (&self.state, &self.state.index[key]);
+        let mut sources = Vec::from_iter(self.iter_assigned_sources(key));
+        if let (true, Some(&index)) = (sources.is_empty(), request.open_entries.first()) {
+            let entry = request.get_entry(index);
+            let replicas = state.get_version(key).get_replicas(entry.region).iter();
+            let replicas =
+                replicas.filter(|replica| (replica.intact | replica.damaged) & entry.missing != 0);
+            sources.extend(replicas.map(|replica| replica.holder));
+        }
+        let owners = sources
+            .into_iter()
+            .map(|source| state.network.get_owner(source));
+        owners
+            .filter_map(|owner| Some(state.peers.get(owner)?.id))
+            .collect()
+    }
+
+    /// Returns whether `peer` is a worker that is sending, and whose uplink delays its receivers.
+    pub fn is_relay_saturated(&self, peer: PeerId) -> bool {
+        let meter = self
+            .find_receiver(peer)
+            .and_then(|key| self.state.network.find_upload_meter(key));
+        meter
+            .is_some_and(|meter| meter.is_saturated() && meter.get_throughput(self.state.now) > 0.0)
+    }
+
     /// Returns the load of a live holder.
-    pub fn get_holder_load(&self, peer: PeerId) -> Option<NodeLoad> {
+    pub fn get_holder_load(&self, peer: PeerId, upload_bytes_per_s: u64) -> Option<NodeLoad> {
         let (state, (key, _)) = (&self.state, self.state.peers.find_holder(peer)?);
         let meter = state.network.find_upload_meter(key)?;
         let sources = self
@@ -110,7 +153,7 @@ impl Planner {
             sent_bytes: meter.load.sent_bytes,
             assigned_bytes: state.network.get_uplink(key).backlog_bytes,
             first_copy_bytes: state.get_first_copy_bytes(key),
-            upload_bytes_per_s: meter.get_throughput(state.now) as u64,
+            upload_bytes_per_s,
             receiver_count: count_distinct(
                 sources.flat_map(|source| state.assignments[source].children.iter().copied()),
             ),
@@ -147,29 +190,42 @@ impl Planner {
         demands.collect()
     }
 
-    fn find_bottleneck(&self, key: PeerKey) -> Bottleneck {
+    fn find_bottleneck(
+        &self,
+        key: PeerKey,
+        throughput: Throughput,
+        is_saturated: impl Fn(PeerId) -> bool,
+    ) -> Bottleneck {
         let (state, request) = (&self.state, &self.state.index[key]);
+        let (version, is_receiving) = (state.get_version(key), throughput.bytes_per_s > 0);
         let has_no_source = |&index: &_| {
             let entry = request.get_entry(index);
             let region = state.index.find_region(request.version, entry.region);
             let offered = region.map_or(0, |region| region.relays.counts.select_positive());
-            entry.get_needed() & !offered & !state.get_version(key).get_stored_cells(entry.region)
-                != 0
+            // Partial replicas may have all the bytes of a cell together.
+            let replicas = version
+                .get_replicas(entry.region)
+                .iter()
+                .filter(|_| is_receiving);
+            let partial = replicas.fold(0, |cells, replica| cells | replica.damaged);
+            entry.get_needed() & !offered & !partial & !version.get_stored_cells(entry.region) != 0
         };
-        let link = self.find_limiting_link(key);
+        let link = self.find_limiting_link(key, is_saturated);
+        let wire_bytes_per_s = throughput.bytes_per_s as f64 * request.shape.overhead_factor;
+        let is_downlink_busy =
+            wire_bytes_per_s >= BUSY_DOWNLINK_SHARE * state.network.get_download_rate(key);
         if !request.has_snapshot {
             Bottleneck::NotReported
         } else if request.missing_cell_count == 0 {
             Bottleneck::None
         } else if request.is_waiting_for_consumer() {
             Bottleneck::Consumer
-        } else if let Some(link @ Bottleneck::Node { .. }) = link {
+        } else if throughput.is_at_limit && link.is_some() {
+            Bottleneck::DownloadLink
+        } else if let (true, Some(link @ Bottleneck::Node { .. })) = (is_receiving, &link) {
             // Behind a slow node, the worker's highest rate underestimates its own link.
-            link
-        } else if state
-            .network
-            .is_downlink_busy(state.now, &state.time_scale, key)
-        {
+            link.clone()
+        } else if is_downlink_busy && link.is_some() {
             Bottleneck::DownloadLink
         } else if request.open_entries.iter().any(has_no_source) {
             Bottleneck::NoSource
@@ -183,31 +239,60 @@ impl Planner {
         }
     }
 
+    fn iter_assigned_sources(&self, key: PeerKey) -> impl Iterator<Item = PeerKey> {
+        let assignments = self.state.assignments[key].assignments.iter();
+        let sources = assignments.map(|active| active.get_source());
+        sources.filter(|&source| self.state.peers.contains(source))
+    }
+
+    /// Iterates over the source of `assignment`, and on upstream while a relay still pulls its first cell.
+    fn iter_upstream_sources(
+        &self,
+        assignment: &ActiveAssignment,
+    ) -> impl Iterator<Item = PeerKey> {
+        let first = assignment
+            .pieces
+            .first()
+            .map(|piece| (piece.region, piece.cells & piece.cells.wrapping_neg()));
+        let find_upstream = move |&relay: &PeerKey| {
+            let (region, cell) = first?;
+            let has_cell = |piece: &Piece| piece.region == region && piece.cells & cell != 0;
+            let mut assignments = self.state.assignments[relay].assignments.iter();
+            let upstream = assignments.find(|upstream| upstream.pieces.iter().any(has_cell))?;
+            Some(upstream.get_source())
+        };
+        let is_present = |&source: &PeerKey| self.state.peers.contains(source);
+        let source = Some(assignment.get_source()).filter(is_present);
+        std::iter::successors(source, move |relay| find_upstream(relay).filter(is_present))
+            .take(MAX_CHAIN_LENGTH)
+    }
+
     /// Returns what limits most of the assignments of `key`, if it has any.
-    fn find_limiting_link(&self, key: PeerKey) -> Option<Bottleneck> {
+    fn find_limiting_link(
+        &self,
+        key: PeerKey,
+        is_saturated: impl Fn(PeerId) -> bool,
+    ) -> Option<Bottleneck> {
         let (peers, network) = (&self.state.peers, &self.state.network);
-        let classify_source = |source| {
-            let owner = network.get_owner(source);
-            if !network.find_upload_meter(owner)?.is_saturated() {
+        let classify_source = |assignment: &ActiveAssignment| {
+            let source = Some(assignment.get_source()).filter(|&source| peers.contains(source))?;
+            let chain = self.iter_upstream_sources(assignment);
+            let mut owners = chain.filter_map(|source| peers.get(network.get_owner(source)));
+            let Some(owner) = owners.find(|owner| is_saturated(owner.id)) else {
                 let labels = network.find_saturated_location(source, key);
                 return Some(
                     labels.map_or(Bottleneck::Path, |labels| Bottleneck::Location { labels }),
                 );
-            }
+            };
             let name = String::new();
             Some(
-                peers
-                    .get(owner)?
+                owner
                     .node
                     .map_or(Bottleneck::Relays, |id| Bottleneck::Node { id, name }),
             )
         };
         let assignments = self.state.assignments[key].assignments.iter();
-        let sources = assignments.map(|active| active.get_source());
-        let links: Vec<_> = sources
-            .filter(|&source| peers.contains(source))
-            .filter_map(classify_source)
-            .collect();
+        let links = Vec::from_iter(assignments.filter_map(classify_source));
         let count_matches = |link: &&Bottleneck| {
             let same_kind = links
                 .iter()

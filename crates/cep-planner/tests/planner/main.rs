@@ -300,7 +300,10 @@ fn another_version_is_no_source() {
     let assignment_count = cluster.assignment_count;
     assert!(!cluster.run_until_complete(Duration::from_secs(5)));
     assert_eq!(cluster.assignment_count, assignment_count);
-    let status = cluster.planner.get_request_status(worker).unwrap();
+    let status = cluster
+        .planner
+        .get_request_status(worker, Default::default(), |_| false)
+        .unwrap();
     assert_eq!(status.bottleneck, Bottleneck::NoSource);
     let demand = cluster.planner.get_region_demand(VERSIONS[1], 2);
     assert_eq!(

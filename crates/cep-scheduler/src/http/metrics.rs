@@ -178,6 +178,17 @@ fn add_request_metrics(metrics: &mut Metrics, overview: &Overview) {
         .iter()
         .map(|(state, count)| (vec![("state", state.to_string())], Some(*count)));
     metrics.add_family::<Gauge>("requests", "Requests in the request table", counts);
+    let total = overview.total_progress;
+    metrics.add_scalar::<Gauge>(
+        "download_bytes_per_second",
+        "The selected bytes that all requests have received per second, over the last 5 s",
+        total.map(|total| total.download_bytes_per_s),
+    );
+    metrics.add_scalar::<Gauge>(
+        "remaining_seconds",
+        "The time until the last active request ends at the current rates",
+        total.and_then(|total| total.remaining_s),
+    );
     metrics.add_scalar::<Gauge>(
         "worker_sessions",
         "Connected workers, including those that only relay",

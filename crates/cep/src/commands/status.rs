@@ -253,6 +253,17 @@ fn format_warnings(version: &VersionStatus) -> impl Iterator<Item = String> {
 
 fn format_request_section(overview: &Overview) -> String {
     let mut section = format!("Requests: {}", overview.describe_request_counts());
+    if let Some(total) = overview
+        .total_progress
+        .filter(|total| total.requested_bytes > 0)
+    {
+        section += &format!(", at {}/s in all", format_bytes(total.download_bytes_per_s));
+        section.extend(
+            total
+                .remaining_s
+                .map(|seconds| format!(" for another {seconds} s")),
+        );
+    }
     if let Some(oldest) = overview.oldest_requests.chunks(MAX_LISTED_REQUESTS).next() {
         section += ". The oldest active ones:\n";
         section += &requests::format_requests(oldest);

@@ -1,0 +1,89 @@
+"""The rates, the finish time and the reasons in `cep status --json` match what the workers record.
+
+VARIANT selects the trigger; the default runs all. `shared`: 24 requests share a node that sends 2 MB/s. `short`: each of them
+takes it 1 s. `relay`: 12 requests relay the same bytes of a slow node.
+`link`: the kernel limits the node, and the leader is killed. `kill`, `pause`: the holder of a slow request fails.
+Expected: the total is within 10% of the bytes that arrive, and the finish time within 25%. A stalled request has no rate and
+no finish time, and does not blame its worker.
+"""
+
+import signal
+import time
+
+from recorder import Host, generate_bytes, get_parameter, wait_for_runs, wait_until
+from replication_harness import exit_with_verdict, start_cluster
+
+MB = 1_000_000
+
+
+def start_requests(name, sizes, *node_options, prefix=()):
+    cluster.add_holder(name, "--cache-size", 0, *node_options, prefix=prefix)
+    cluster.publish_file(f"{name}@v1", generate_bytes(sum(sizes)), name)
+    ranges = [f"{sum(sizes[:index])}:{size}" for index, size in enumerate(sizes)]
+    return [cluster.start_get(f"{name}@v1", f"{name}-{index}", None, "a", "--range", text) for index, text in enumerate(ranges)]
+
+
+def check_shared_source(name, runs, total_bytes, kills_leader=False):
+    started_at, samples = time.monotonic(), []
+    time.sleep(8)
+    while any(run.process.poll() is None for run in runs):
+        if kills_leader and len(samples) == 10:
+            leader = cluster.get_leader()
+            cluster.kill_server(leader)
+            wait_until(cluster.get_leader, "new leader")
+            cluster.start_server(leader)
+            time.sleep(2)
+        samples.append((time.monotonic(), cluster.get_status()))
+        time.sleep(0.5)
+    ended_at = time.monotonic()
+    wait_for_runs(runs, 10)
+    assert all(run.process.returncode == 0 for run in runs), "a download has failed"
+    true_rate, rate_ratios, time_ratios = total_bytes / (ended_at - started_at), [], []
+    for sampled_at, status in samples:
+        if ended_at - sampled_at > 6:
+            total = status["total_progress"]
+            rate_ratios.append(total["download_bytes_per_s"] / true_rate)
+            time_ratios.append((total["remaining_s"] or 0) / (ended_at - sampled_at))
+            reasons = {request["bottleneck"] for request in status["oldest_requests"]}
+            problems.update(f"{name}: {reason}" for reason in reasons if "the worker's disk" in reason)
+    for label, ratios, tolerance in (("rate", rate_ratios, 0.1), ("finish time", time_ratios, 0.25)):
+        print(text := f"case {name}: the {label} is {min(ratios):.2f} to {max(ratios):.2f} times the true one")
+        if max(abs(ratio - 1) for ratio in ratios) > tolerance:
+            problems.add(text)
+
+
+def check_failed_holder(name, signal_number):
+    [run] = start_requests(name, [20 * MB], "--upload-limit", "60kB")
+    for delay_s, expected_rate in ((15, 60_000), (8, 0)):
+        time.sleep(delay_s)
+        status = cluster.get_status()
+        total, [request] = status["total_progress"], status["oldest_requests"]
+        node_rate = (cluster.list_nodes(name)[0]["load"] or {}).get("upload_bytes_per_s", 0)
+        rates = [total["download_bytes_per_s"], request["bytes_per_second"], node_rate]
+        print(text := f"case {name}: rates {rates} for {expected_rate}, {total['remaining_s']} s, {request['bottleneck']}")
+        has_wrong_reason = ("no live source" if expected_rate == 0 else f'node "{name}"') not in request["bottleneck"]
+        has_wrong_rate = any(abs(rate - expected_rate) > expected_rate / 10 for rate in rates)
+        if has_wrong_rate or has_wrong_reason or (total["remaining_s"] is None) != (expected_rate == 0):
+            problems.add(text)
+        cluster.processes[name].send_signal(signal_number)
+    cluster.run_command("cancel", request["request_id"])
+    wait_for_runs([run], 10)
+
+
+cluster, problems = start_cluster(), set()
+variants = get_parameter("VARIANT", "shared short relay link kill pause").split()
+for variant, sizes in (("shared", [(1 + index % 4) * MB for index in range(24)]), ("short", [2 * MB] * 24)):
+    if variant in variants:
+        check_shared_source(variant, start_requests(variant, sizes, "--upload-limit", "2MB"), sum(sizes))
+if "relay" in variants:
+    cluster.add_holder("relay", "--upload-limit", "1MB")
+    cluster.publish_file("relay@v1", generate_bytes(30 * MB), "relay")
+    check_shared_source("relay", [cluster.start_get("relay@v1", f"relay-{index}", None, "a") for index in range(12)], 360 * MB)
+if "link" in variants:
+    host, sizes = Host(), [4 * MB] * 8
+    host.limit_upload("8mbit")
+    check_shared_source("link", start_requests("link", sizes, prefix=host.prefix), sum(sizes), kills_leader=True)
+for variant, signal_number in (("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)):
+    if variant in variants:
+        check_failed_holder(variant, signal_number)
+exit_with_verdict(bool(problems), "; ".join(sorted(problems)))
