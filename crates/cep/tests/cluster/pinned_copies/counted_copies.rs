@@ -103,8 +103,8 @@ fn dry_run_reports_only_the_groups_that_no_holder_serves_and_calls_them_corrupt(
     cluster.publish_part("ocean@v1", "b", 0, &generate_bytes(5, 100_000), 0..100_000);
     cluster.cep("seal ocean@v1").expect_success();
     flip_byte(&cluster.get_path("parts/0/ocean@v1/b.0"), 5);
-    wait_until("the loss of a cell", || {
-        cluster.get_status()["versions"][0]["unavailable_bytes"].as_u64() > Some(GROUP_BYTES)
+    wait_until("the loss of a group", || {
+        cluster.get_status()["versions"][0]["unavailable_bytes"] == GROUP_BYTES
     });
 
     let summary = run_json(&cluster, "get ocean@v1 b --dry-run", 3);
