@@ -1,17 +1,18 @@
-//! The ages of the holders' heartbeats on one replica.
+//! The holders' heartbeats and leases on one replica.
 //!
 //! The table is independent of Raft and of the planner. An old, empty or minority replica can only
 //! lack evidence, so its answers need no quorum.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_layout::NodeId;
 use cep_messages::liveness::{
-    HeartbeatAges, LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+    LateNode, LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
 };
 use cep_messages::session::IDLE_TIMEOUT;
 use rustc_hash::FxHashMap;
+
+use crate::monitor::{RunningClock, UNAVAILABLE_THRESHOLD};
 
 /// A session closes after this much silence: a heartbeat interval, and time for a heartbeat to be
 /// retransmitted four times on a congested link. The task of its connection measures the silence,
@@ -19,68 +20,59 @@ use rustc_hash::FxHashMap;
 pub const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
 /// A heartbeat, or a tick of the table, is overdue at this age.
 const OVERDUE_AGE: Duration = NODE_HEARTBEAT_INTERVAL.saturating_mul(2);
-/// A handshake is slow once it has taken this long.
-const SLOW_HANDSHAKE_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Entry {
-    sent_at: Duration,
-    received_at: Duration,
-    is_saturated: bool,
-    is_lagging: bool,
-    damage_id: Option<u32>,
+    /// When its last heartbeat was sent, and when that arrived.
+    heartbeat: Option<(Duration, Duration)>,
+    /// When a heartbeat, or a receiver's word that it has answered, last renewed its lease.
+    renewed_at: Option<Duration>,
+    /// The running time of that.
+    lease_start: Duration,
+    absence_revision: Option<u32>,
 }
 
 pub struct HeartbeatTable {
     entries: FxHashMap<NodeId, Entry>,
+    clock: RunningClock,
     ticked_at: Duration,
     /// The start of the table, or the last overdue tick.
     healthy_since: Duration,
-    /// The start of each unfinished handshake, by an ID that increases with it.
-    handshakes: BTreeMap<u64, Duration>,
-    /// The end of the last slow handshake.
-    slow_handshake_at: Option<Duration>,
 }
 
 impl HeartbeatTable {
     pub fn new(now: Duration) -> Self {
         Self {
             entries: FxHashMap::default(),
+            clock: RunningClock::start_at(now),
             ticked_at: now,
             healthy_since: now,
-            handshakes: BTreeMap::new(),
-            slow_handshake_at: None,
         }
     }
 
     pub fn handle_heartbeat(&mut self, now: Duration, heartbeat: NodeHeartbeat) {
-        let Some(sent_at) = heartbeat.sent_at else {
-            return;
-        };
-        let entry = self.entries.entry(heartbeat.node).or_default();
-        (entry.sent_at, entry.received_at) = (entry.sent_at.max(sent_at.min(now)), now);
-        (entry.damage_id, entry.is_lagging) = (heartbeat.absence_revision, heartbeat.is_lagging);
-        entry.is_saturated = heartbeat.is_saturated || now >= sent_at + OVERDUE_AGE;
-    }
-
-    /// Records that a client has connected, and returns the ID for [`Self::end_handshake`].
-    pub fn start_handshake(&mut self, now: Duration) -> u64 {
-        let id = self.handshakes.last_key_value().map_or(0, |(id, _)| id + 1);
-        self.handshakes.insert(id, now);
-        id
-    }
-
-    /// Records that the handshake `id` has completed or failed.
-    pub fn end_handshake(&mut self, now: Duration, id: u64) {
-        self.slow_handshake_at = self.find_slow_handshake_time(now);
-        self.handshakes.remove(&id);
-    }
-
-    fn find_slow_handshake_time(&self, now: Duration) -> Option<Duration> {
-        match self.handshakes.first_key_value() {
-            Some((_, &started_at)) if now >= started_at + SLOW_HANDSHAKE_DURATION => Some(now),
-            _ => self.slow_handshake_at,
+        // A heartbeat that has waited for this replica was not delayed by the holder's link.
+        let healthy_since = now - self.get_healthy_duration(now);
+        let delayed_since = heartbeat.sent_at.filter(|&sent_at| sent_at < healthy_since);
+        let entry = self.renew_lease(now, heartbeat.node, delayed_since.unwrap_or(now));
+        if let Some(sent_at) = heartbeat.sent_at {
+            entry.heartbeat = entry.heartbeat.max(Some((sent_at.min(now), now)));
+            entry.absence_revision = heartbeat.absence_revision;
         }
+    }
+
+    /// Renews the leases of the [`LivenessQuery::heard_nodes`] of a receiver.
+    pub fn handle_heard_nodes(&mut self, now: Duration, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.renew_lease(now, node, now);
+        }
+    }
+
+    fn renew_lease(&mut self, now: Duration, node: NodeId, renewed_at: Duration) -> &mut Entry {
+        let entry = self.entries.entry(node).or_default();
+        entry.renewed_at = entry.renewed_at.max(Some(renewed_at));
+        entry.lease_start = self.clock.get_time(now, NODE_HEARTBEAT_INTERVAL);
+        entry
     }
 
     /// Must be called every [`NODE_HEARTBEAT_INTERVAL`]. A later call shows that this replica was
@@ -88,54 +80,60 @@ impl HeartbeatTable {
     pub fn handle_tick(&mut self, now: Duration) {
         self.healthy_since = now - self.get_healthy_duration(now);
         self.ticked_at = now;
+        let time = self.clock.advance(now, NODE_HEARTBEAT_INTERVAL);
         self.entries
-            .retain(|_, entry| now < entry.received_at + IDLE_TIMEOUT);
+            .retain(|_, entry| time < entry.lease_start + IDLE_TIMEOUT);
     }
 
     /// Returns whether a session that has been silent for [`LEASE_TIMEOUT`] loses its lease. That of
     /// the holder `node` lasts while its heartbeats arrive.
     pub fn is_lease_expired(&self, now: Duration, node: Option<NodeId>) -> bool {
-        let age = node.and_then(|node| self.get_age(now, node));
         self.get_healthy_duration(now) >= OVERDUE_AGE
-            && age.is_none_or(|age| age.received >= LEASE_TIMEOUT)
+            && node.is_none_or(|node| self.is_alive(now, node) != Some(true))
+    }
+
+    /// Returns whether a heartbeat of `node` has arrived within [`LEASE_TIMEOUT`], or `None` if this
+    /// replica has not run for long enough to tell.
+    pub fn is_alive(&self, now: Duration, node: NodeId) -> Option<bool> {
+        let heartbeat = self.entries.get(&node).and_then(|entry| entry.heartbeat);
+        let is_alive = heartbeat.is_some_and(|(_, received_at)| now < received_at + LEASE_TIMEOUT);
+        (is_alive || self.get_healthy_duration(now) >= LEASE_TIMEOUT).then_some(is_alive)
     }
 
     /// Answers `query`, whose `watched_nodes` must be the whole list.
     pub fn answer_query(&self, now: Duration, query: &LivenessQuery) -> LivenessReply {
-        let (mut heartbeat_age, mut late_nodes) = (Duration::ZERO, Vec::new());
-        for &node in &query.watched_nodes {
-            match self.get_age(now, node) {
-                Some(age) if age.sent < OVERDUE_AGE => heartbeat_age = heartbeat_age.max(age.sent),
-                age => late_nodes.push((node, age)),
-            }
-        }
-        let is_saturated = |node: &NodeId| self.entries.get(node).is_some_and(|e| e.is_saturated);
-        let is_lagging = |node: &NodeId| self.entries.get(node).is_some_and(|e| e.is_lagging);
-        let failed_nodes = query.failed_nodes.iter().copied();
-        let find_damage = |&node: &NodeId| {
-            let entry = query.needs_damage.then(|| self.entries.get(&node))??;
-            (now < entry.sent_at + OVERDUE_AGE).then_some((node, entry.damage_id?))
-        };
-        LivenessReply {
-            damaged_nodes: query.watched_nodes.iter().filter_map(find_damage).collect(),
+        let mut reply = LivenessReply {
             sent_at: query.sent_at,
             watched_count: query.watched_nodes.len(),
-            heartbeat_age,
-            late_nodes,
-            lagging_nodes: failed_nodes.clone().filter(is_lagging).collect(),
-            saturated_nodes: failed_nodes.filter(is_saturated).collect(),
-            healthy_duration: self.get_healthy_duration(now),
-            slow_handshake_age: self
-                .find_slow_handshake_time(now)
-                .map(|time| now.saturating_sub(time)),
+            heartbeat_age: Duration::ZERO,
+            late_nodes: Vec::new(),
+            revisions: Vec::new(),
+        };
+        let (time, unknown) = (
+            self.clock.get_time(now, NODE_HEARTBEAT_INTERVAL),
+            Entry::default(),
+        );
+        for &node in &query.watched_nodes {
+            let entry = self.entries.get(&node).unwrap_or(&unknown);
+            let heartbeat_age = entry
+                .heartbeat
+                .map(|(sent_at, _)| now.saturating_sub(sent_at));
+            if let Some(age) = heartbeat_age.filter(|&age| age < OVERDUE_AGE) {
+                reply.heartbeat_age = reply.heartbeat_age.max(age);
+                let revision = entry.absence_revision.filter(|_| query.needs_revisions);
+                (reply.revisions).extend(revision.map(|revision| (node, revision)));
+            } else {
+                let late = LateNode {
+                    heartbeat_age,
+                    renewal_age: entry
+                        .renewed_at
+                        .map(|renewed_at| now.saturating_sub(renewed_at)),
+                    is_expired: time >= entry.lease_start + UNAVAILABLE_THRESHOLD,
+                };
+                reply.late_nodes.push((node, late));
+            }
         }
-    }
-
-    fn get_age(&self, now: Duration, node: NodeId) -> Option<HeartbeatAges> {
-        self.entries.get(&node).map(|entry| HeartbeatAges {
-            sent: now.saturating_sub(entry.sent_at),
-            received: now.saturating_sub(entry.received_at),
-        })
+        reply
     }
 
     fn get_healthy_duration(&self, now: Duration) -> Duration {
@@ -150,62 +148,96 @@ impl HeartbeatTable {
 mod tests {
     use super::*;
 
+    const fn seconds(count: u64) -> Duration {
+        Duration::from_secs(count)
+    }
+
     fn create_heartbeat(node: u64, time_s: u64) -> NodeHeartbeat {
         NodeHeartbeat {
             node: NodeId(node),
-            sent_at: Some(Duration::from_secs(time_s)),
-            is_saturated: true,
-            is_lagging: false,
+            sent_at: Some(seconds(time_s)),
+            needs_clock: false,
             absence_revision: None,
         }
     }
 
-    fn get_reply(table: &HeartbeatTable, now_s: u64) -> LivenessReply {
-        let query = LivenessQuery {
+    fn create_query() -> LivenessQuery {
+        LivenessQuery {
             sent_at: Duration::ZERO,
             watched_nodes: [1, 2, 3].map(NodeId).into(),
-            failed_nodes: vec![NodeId(2)],
-            needs_damage: false,
             heard_nodes: Vec::new(),
+            needs_revisions: false,
+        }
+    }
+
+    /// Returns a table that has run for 10 s.
+    fn create_table() -> HeartbeatTable {
+        let mut table = HeartbeatTable::new(Duration::ZERO);
+        (1..=10).for_each(|time_s| table.handle_tick(seconds(time_s)));
+        table
+    }
+
+    /// Returns the node, and the ages of the heartbeat and of the renewal, of each late one of the nodes 1 to 3.
+    fn list_late_nodes(table: &HeartbeatTable, now_s: u64) -> Vec<(u64, Option<u64>, Option<u64>)> {
+        let late_nodes = table
+            .answer_query(seconds(now_s), &create_query())
+            .late_nodes;
+        let convert = |(node, late): (NodeId, LateNode)| {
+            let age_s = late.heartbeat_age.map(|age| age.as_secs());
+            (node.0, age_s, late.renewal_age.map(|age| age.as_secs()))
         };
-        table.answer_query(Duration::from_secs(now_s), &query)
+        late_nodes.into_iter().map(convert).collect()
     }
 
     #[test]
     fn reply_lists_only_overdue_and_unknown_nodes() {
-        let mut table = HeartbeatTable::new(Duration::ZERO);
+        let mut table = create_table();
         for (node, time_s) in [(1, 4), (2, 9)] {
-            table.handle_heartbeat(Duration::from_secs(10), create_heartbeat(node, time_s));
+            table.handle_heartbeat(seconds(10), create_heartbeat(node, time_s));
         }
-        let reply = get_reply(&table, 10);
-        let (sent, received) = (Duration::from_secs(6), Duration::ZERO);
-        let expected = [
-            (NodeId(1), Some(HeartbeatAges { sent, received })),
-            (NodeId(3), None),
-        ];
-        assert_eq!(reply.late_nodes, expected);
-        assert_eq!(reply.heartbeat_age, Duration::from_secs(1));
-        assert_eq!(reply.saturated_nodes, [NodeId(2)]);
+        assert_eq!(
+            list_late_nodes(&table, 10),
+            [(1, Some(6), Some(0)), (3, None, None)]
+        );
+    }
+
+    #[test]
+    fn receiver_renews_a_lease_but_no_heartbeat_or_session() {
+        let mut table = create_table();
+        table.handle_heard_nodes(seconds(10), &[NodeId(1)]);
+        assert_eq!(list_late_nodes(&table, 11)[0], (1, None, Some(1)));
+        assert!(table.is_lease_expired(seconds(11), Some(NodeId(1))));
     }
 
     #[test]
     fn lease_expires_only_on_a_healthy_replica_and_without_heartbeats() {
-        let (mut table, node) = (HeartbeatTable::new(Duration::ZERO), NodeId(1));
-        let now = Duration::from_secs(10);
-        assert!(!table.is_lease_expired(now, None), "no tick for 10 s");
-        (1..=10).for_each(|time_s| table.handle_tick(Duration::from_secs(time_s)));
+        let (mut table, node, now) = (create_table(), NodeId(1), seconds(10));
+        assert!(
+            !table.is_lease_expired(seconds(20), None),
+            "no tick for 10 s"
+        );
         assert!(table.is_lease_expired(now, Some(node)));
         table.handle_heartbeat(now, create_heartbeat(1, 10));
         assert!(!table.is_lease_expired(now, Some(node)));
     }
 
     #[test]
-    fn pause_of_the_replica_restarts_its_healthy_duration() {
-        let mut table = HeartbeatTable::new(Duration::ZERO);
-        (1..=10).for_each(|time_s| table.handle_tick(Duration::from_secs(time_s)));
-        assert_eq!(get_reply(&table, 11).healthy_duration.as_secs(), 11);
-        assert_eq!(get_reply(&table, 30).healthy_duration, Duration::ZERO);
-        table.handle_tick(Duration::from_secs(30));
-        assert_eq!(get_reply(&table, 31).healthy_duration.as_secs(), 1);
+    fn pause_of_the_replica_is_no_silence_of_a_holder() {
+        let mut table = create_table();
+        table.handle_heartbeat(seconds(40), create_heartbeat(1, 10));
+        assert_eq!(list_late_nodes(&table, 40)[0], (1, Some(30), Some(30)));
+        for time_s in 40..=60 {
+            table.handle_tick(seconds(time_s));
+            let late_nodes = table
+                .answer_query(seconds(time_s), &create_query())
+                .late_nodes;
+            let expected = [time_s >= 60, time_s >= 49, time_s >= 49];
+            assert!(
+                late_nodes
+                    .iter()
+                    .map(|(_, late)| late.is_expired)
+                    .eq(expected)
+            );
+        }
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cep_core::worker::PROBE_INTERVAL;
+use cep_core::monitor::SUSPICION_TIMEOUT;
 use cep_layout::NodeId;
 use cep_messages::liveness::{NODE_HEARTBEAT_INTERVAL, NodeHeartbeat};
 use cep_server::RangeServer;
@@ -19,10 +19,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// The CPU time in one heartbeat interval that idle timers do not reach, and a starved server does.
 const MIN_BUSY_CPU_TIME: Duration = Duration::from_millis(1);
-/// A server is lagging for [`LAG_DURATION`] after its timer was this late.
-const MIN_LAG: Duration = Duration::from_millis(250);
-/// It exceeds the interval of a worker's queries.
-const LAG_DURATION: Duration = Duration::from_secs(4);
 
 /// Notices from the heartbeat thread that the others run, however long their task queues are.
 struct CpuMonitor {
@@ -56,39 +52,23 @@ impl CpuMonitor {
     }
 }
 
-/// Returns whether the sample after that of `sampled_at` is late.
-fn is_overdue(sampled_at: Instant) -> bool {
-    sampled_at.elapsed() >= NODE_HEARTBEAT_INTERVAL + MIN_LAG
-}
-
 /// Sends the heartbeats of `node` until the result is dropped. Call it on the serving runtime.
 pub(super) fn start_heartbeats(
     client: &SchedulerClient,
     server: RangeServer,
     node: NodeId,
 ) -> Result<AbortOnDropHandle<()>, Error> {
-    let create_sample = move |is_saturated, is_lagging| {
-        (
-            Instant::now(),
-            NodeHeartbeat {
-                node,
-                sent_at: None,
-                is_saturated,
-                is_lagging,
-                absence_revision: None,
-            },
-        )
-    };
-    let (sender, samples) = watch::channel(create_sample(false, false));
-    let (replicas, mut closure) = (client.get_replicas(), samples.clone());
+    let (sender, ticks) = watch::channel(Instant::now());
+    let (replicas, mut closure) = (client.get_replicas(), ticks.clone());
     let monitor = Mutex::new(CpuMonitor::new());
-    let holder = server.clone();
     let get_heartbeat = Arc::new(move || {
-        let (sampled_at, mut heartbeat) = *samples.borrow();
-        heartbeat.absence_revision = holder.get_absence_revision();
-        heartbeat.is_lagging |= is_overdue(sampled_at);
-        let ran_at = sampled_at.max(monitor.lock().find_busy_time());
-        (ran_at.elapsed() < PROBE_INTERVAL).then_some(heartbeat)
+        let ran_at = monitor.lock().find_busy_time().max(*ticks.borrow());
+        (ran_at.elapsed() < SUSPICION_TIMEOUT).then(|| NodeHeartbeat {
+            node,
+            sent_at: None,
+            needs_clock: false,
+            absence_revision: server.get_absence_revision(),
+        })
     });
     let describe = |error| Error::failed("start the heartbeat thread", error);
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -104,19 +84,9 @@ pub(super) fn start_heartbeats(
         .spawn(move || runtime.block_on(async { while closure.changed().await.is_ok() {} }))
         .map_err(describe)?;
     Ok(AbortOnDropHandle::new(tokio::spawn(async move {
-        let mut lagging_until = Instant::now();
         loop {
-            let previous_ms = server.get_upload_load().busy_ms;
             sleep(NODE_HEARTBEAT_INTERVAL).await;
-            let busy_ms = server.get_upload_load().busy_ms.saturating_sub(previous_ms);
-            if is_overdue(sender.borrow().0) {
-                lagging_until = Instant::now() + LAG_DURATION;
-            }
-            let sample = create_sample(
-                u128::from(2 * busy_ms) >= NODE_HEARTBEAT_INTERVAL.as_millis(),
-                Instant::now() < lagging_until,
-            );
-            sender.send_replace(sample);
+            sender.send_replace(Instant::now());
         }
     })))
 }

@@ -128,7 +128,6 @@ impl Router {
         slot: OwnedSemaphorePermit,
         is_overflow: bool,
     ) -> Result<(), Error> {
-        let handshake = self.sessions.start_handshake();
         let peek_timeout = if is_overflow {
             OVERFLOW_TIMEOUT
         } else {
@@ -136,7 +135,6 @@ impl Router {
         };
         let request = tokio::time::timeout(peek_timeout, read_tunnel_request(&mut socket));
         if let Some(name) = request.await.map_err(io::Error::from)?? {
-            drop(handshake);
             // The connection to the leader needs a descriptor too.
             if let Some(address) = self
                 .raft
@@ -150,15 +148,12 @@ impl Router {
         }
         let is_raft = tokio::time::timeout(peek_timeout, Service::Raft.is_offered_on(&socket));
         if is_raft.await.map_err(io::Error::from)?? {
-            drop(handshake);
             return Box::pin(self.raft.serve_socket(socket)).await;
         }
         if is_overflow {
-            drop(handshake);
             return Box::pin(self.serve_overflow(socket, slot)).await;
         }
         let connection = Box::pin(self.endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES)).await?;
-        drop(handshake);
         match connection.service {
             Service::Session => self.sessions.clone().serve(connection).await,
             Service::Raft => Box::pin(self.raft.serve_connection(connection)).await?,

@@ -20,7 +20,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use cep_core::worker::UNAVAILABLE_THRESHOLD;
+use cep_core::monitor::UNAVAILABLE_THRESHOLD;
 use cep_layout::{NodeId, PeerId, VersionId};
 use cep_messages::cache::is_cache_peer;
 use cep_messages::dispatch::UploadLoad;

@@ -78,18 +78,28 @@ impl LeafMap for BlockList {
     }
 
     fn select_test_blocks(&self, positions: &RangeSet) -> Vec<(SegmentRecord, RangeSet)> {
-        let (mut blocks, mut remaining_count) = (Vec::new(), MAX_TEST_LEAF_COUNT as usize);
-        for (&id, (record, needed)) in self.0.iter().filter(|_| !positions.is_empty()) {
-            let leaves = needed.iter().flat_map(|run| {
-                let located = locate_run(id, &run);
-                let selected = positions.iter_within(located.clone()).flatten();
-                selected.map(move |position| run.start + (position - located.start))
-            });
-            let leaves: RangeSet =
-                (leaves.take(remaining_count).map(|leaf| leaf..leaf + 1)).collect();
-            remaining_count -= leaves.count() as usize;
-            blocks.extend((!leaves.is_empty()).then(|| (record.clone(), leaves)));
-        }
-        blocks
+        let runs = self
+            .0
+            .values()
+            .flat_map(|(record, needed)| needed.iter().map(move |run| (record, run)));
+        collect_test_blocks(runs.flat_map(|(record, run)| {
+            let located = locate_run(record.id, &run);
+            let selected = positions.iter_within(located.clone()).flatten();
+            selected.map(move |position| (record, run.start + (position - located.start)))
+        }))
     }
+}
+
+/// Returns the blocks of a test of the first of `leaves`, which ascend within each segment.
+pub(crate) fn collect_test_blocks<'a>(
+    leaves: impl Iterator<Item = (&'a SegmentRecord, u64)>,
+) -> Vec<(SegmentRecord, RangeSet)> {
+    let mut blocks: Vec<(SegmentRecord, RangeSet)> = Vec::new();
+    for (record, leaf) in leaves.take(MAX_TEST_LEAF_COUNT as usize) {
+        match blocks.last_mut() {
+            Some((last, selected)) if last.id == record.id => selected.push(leaf..leaf + 1),
+            _ => blocks.push((record.clone(), (leaf..leaf + 1).into())),
+        }
+    }
+    blocks
 }

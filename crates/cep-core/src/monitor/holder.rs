@@ -5,29 +5,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::VersionId;
+use cep_messages::liveness::LateNode;
 use cep_messages::pull::Absences;
 
 use super::timeouts::{LIST_INTERVAL, SUSPICION_TIMEOUT, TEST_INTERVAL, UNAVAILABLE_THRESHOLD};
 
-/// What a holder has sent, from weak to strong.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// What a holder has sent. A path can pass small messages and drop large ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Evidence {
-    /// Anything. A path can pass small messages and drop large ones.
-    #[default]
-    Message,
-    /// Bytes on a connection that has long owed a response. A dropped response would have held them
-    /// up, so the holder or its path is only slow.
-    DelayedBytes,
-    VerifiedBlock,
+    /// A small message that has arrived promptly.
+    Weak,
+    /// A verified block, or bytes that arrive long after their request. A dropped response would have
+    /// held those up, so the holder or its path is only slow.
+    Strong,
+}
+
+/// Why only strong evidence answers a holder's attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Failure {
+    Silence,
+    /// It may have restarted with other bytes.
+    Error,
 }
 
 /// When a watch needs a holder's list.
 #[derive(Clone, Copy)]
 pub(super) enum ListDemand {
+    /// Its revision has changed, it has refused a pull, or it has returned from a failure.
     OnChange,
-    /// Another holder of its ranges has failed.
+    /// It is being tested, or another holder of its ranges has failed.
     Once,
-    /// It decides a report. A holder that has shown no fault needs no list even then.
+    /// It has unsupported ranges.
     Repeatedly,
 }
 
@@ -51,12 +59,16 @@ pub(super) struct HolderState {
     pub heard_at: Option<Duration>,
     /// Its last heartbeat or reply shows that it runs until this time.
     pub alive_until: Duration,
-    /// The oldest unanswered attempt, and the weakest evidence that answers it.
+    /// The oldest unanswered attempt.
     pub pending_since: Option<Duration>,
-    required: Evidence,
+    pub failure: Option<Failure>,
     /// Whether a connection owes the response to a pull.
     pub has_pending_pulls: bool,
     pinged_at: Option<Duration>,
+    /// The real start and the round trip of its latest answered ping.
+    pub ping_reply: Option<(Duration, Duration)>,
+    /// Whether a ping has been answered without delay since the last one was sent.
+    pub is_prompt: bool,
     tested_at: Option<Duration>,
     /// The latest end of its lease according to any replica or reply.
     leased_until: Duration,
@@ -79,36 +91,46 @@ impl HolderState {
 
     /// Records a reply. It answers the attempts only if it `is_answer` and is strong enough.
     pub fn add_evidence(&mut self, time: Duration, evidence: Evidence, is_answer: bool) {
-        if self.is_overdue(time) && self.required == Evidence::Message {
-            self.add_failure(time, Evidence::DelayedBytes);
+        if self.is_overdue(time) && self.failure.is_none() {
+            self.add_failure(time, Failure::Silence);
         }
         (self.heard_at, self.alive_until) = (Some(time), time + SUSPICION_TIMEOUT);
-        self.renew_lease(time + UNAVAILABLE_THRESHOLD);
-        if is_answer && evidence >= self.required {
-            self.required = Evidence::Message;
+        self.renew_lease(time, Duration::ZERO);
+        if is_answer && (evidence == Evidence::Strong || self.failure.is_none()) {
+            self.failure = None;
             self.pending_since = self.has_pending_pulls.then_some(time);
         }
     }
 
-    /// Records a failure that only `required` ends. The holder may return with other bytes.
-    pub fn add_failure(&mut self, time: Duration, required: Evidence) {
+    pub fn add_failure(&mut self, time: Duration, failure: Failure) {
         self.add_attempt(time);
-        self.required = self.required.max(required);
+        self.failure = self.failure.max(Some(failure));
         for list in self.lists.values_mut() {
             (list.valid_at, list.is_pending) = (None, false);
         }
     }
 
-    fn renew_lease(&mut self, until: Duration) {
-        (self.leased_until, self.expired_at) = (self.leased_until.max(until), None);
+    /// Records a renewal of its lease that has the `age` at `time`.
+    fn renew_lease(&mut self, time: Duration, age: Duration) {
+        if let Some(remaining) = UNAVAILABLE_THRESHOLD.checked_sub(age) {
+            (self.leased_until, self.expired_at) = (self.leased_until.max(time + remaining), None);
+        }
     }
 
-    /// Records that a replica has had no sign of the holder for `silence`, in answer to the query
-    /// of the real time `queried_at`.
-    pub fn add_silence(&mut self, time: Duration, queried_at: Duration, silence: Duration) {
-        if silence < UNAVAILABLE_THRESHOLD {
-            self.renew_lease(time + (UNAVAILABLE_THRESHOLD - silence));
-        } else if time >= self.leased_until {
+    /// Records a replica's answer to the query of the real time `queried_at`, which took `delay`.
+    pub fn add_liveness(
+        &mut self,
+        time: Duration,
+        queried_at: Duration,
+        delay: Duration,
+        answer: &LateNode,
+    ) {
+        if let Some(age) = answer.heartbeat_age {
+            let until = (time + SUSPICION_TIMEOUT).saturating_sub(age + delay);
+            self.alive_until = self.alive_until.max(until);
+        }
+        self.renew_lease(time, answer.renewal_age.unwrap_or(Duration::MAX));
+        if answer.is_expired && time >= self.leased_until {
             self.expired_at = self.expired_at.max(Some(queried_at));
         }
     }
@@ -122,26 +144,29 @@ impl HolderState {
     }
 
     pub fn is_failing(&self, time: Duration) -> bool {
-        self.required > Evidence::Message || self.is_overdue(time)
+        self.failure.is_some() || self.is_overdue(time)
     }
 
-    /// Returns whether it has just answered, and what it lacks of `version` is known.
-    pub fn is_verified(&self, time: Duration, version: VersionId) -> bool {
-        let list = self.lists.get(&version);
-        !self.is_failing(time)
-            && is_recent(self.heard_at, time, SUSPICION_TIMEOUT)
-            && list.map_or(self.revision.is_none(), |list| list.valid_at.is_some())
+    /// Returns whether it has itself shown that it serves this process.
+    pub fn is_verified(&self, time: Duration) -> bool {
+        !self.is_failing(time) && is_recent(self.heard_at, time, SUSPICION_TIMEOUT)
     }
 
-    pub fn is_answering(&self, time: Duration) -> bool {
-        is_recent(self.heard_at, time, TEST_INTERVAL)
+    /// Returns whether a failing holder may get more than a ping. Requests would only lengthen the
+    /// queue of a slow path, whose pending responses serve as tests.
+    pub fn accepts_requests(&self, time: Duration) -> bool {
+        self.is_prompt || !self.has_pending_pulls && is_recent(self.heard_at, time, TEST_INTERVAL)
     }
 
-    /// Returns whether a ping is due, and if so counts it as sent.
+    /// Returns whether a ping is due, and if so counts it as sent. A slow path has one at a time.
     pub fn take_ping(&mut self, time: Duration) -> bool {
-        let is_due = !self.is_answering(time) && !is_recent(self.pinged_at, time, TEST_INTERVAL);
+        let round_trip = self
+            .ping_reply
+            .map_or(Duration::ZERO, |(_, round_trip)| round_trip);
+        let is_due = (self.is_failing(time) || !is_recent(self.heard_at, time, TEST_INTERVAL))
+            && !is_recent(self.pinged_at, time, TEST_INTERVAL.max(round_trip));
         if is_due {
-            self.pinged_at = Some(time);
+            (self.pinged_at, self.is_prompt) = (Some(time), false);
             self.add_attempt(time);
         }
         is_due
@@ -168,9 +193,9 @@ impl HolderState {
         let has_changed = self.revision != list.and_then(|list| list.revision)
             || list.is_some_and(|list| list.has_refusal);
         let is_needed = match demand {
-            ListDemand::OnChange => false,
+            ListDemand::OnChange => list.is_some_and(|list| list.valid_at.is_none()),
             ListDemand::Once => list.is_none_or(|list| list.valid_at.is_none()),
-            ListDemand::Repeatedly => list.is_some(),
+            ListDemand::Repeatedly => true,
         };
         if !has_changed && !is_needed {
             return false;

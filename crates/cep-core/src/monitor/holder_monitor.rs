@@ -1,17 +1,17 @@
 //! Collects the evidence about all holders of one process, and queues the requests for more.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
-use cep_messages::liveness::{HeartbeatAges, LivenessQuery, LivenessReply};
+use cep_messages::liveness::{LateNode, LivenessQuery, LivenessReply};
 use cep_messages::pull::{Absences, ProbeReply};
 use rustc_hash::FxHashMap;
 
-use super::holder::{Evidence, HolderState, is_recent};
+use super::holder::{Evidence, Failure, HolderState, is_recent};
 use super::timeouts::{
-    ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL, QUERY_INTERVAL, RunningClock, SUSPICION_TIMEOUT,
+    CHECK_INTERVAL, PROMPT_REPLY_LIMIT, QUERY_INTERVAL, REPORT_DELAY, RunningClock,
 };
 
 /// What the driver must do.
@@ -62,13 +62,14 @@ pub struct HolderMonitor {
     pub(super) holders: FxHashMap<NodeId, HolderState>,
     /// The keys of `holders` in the order of their addition.
     watched_nodes: Vec<NodeId>,
-    /// Those whose heartbeats a replica has found overdue since the last query.
-    late_nodes: BTreeSet<NodeId>,
+    /// Those whose heartbeats a replica has found overdue since the last query, each with whether its
+    /// lease there is about to expire.
+    late_nodes: BTreeMap<NodeId, bool>,
     queried_at: Option<Duration>,
     /// Whether a watch has needed the holders' revisions since the last query.
     needs_revisions: bool,
-    /// The number of paths that have stopped. Each may be part of a partition.
-    pub(super) path_timeout_count: u64,
+    /// The running time of the last path timeout, which may be part of a partition.
+    pub(super) path_timeout_at: Option<Duration>,
     pub(super) actions: VecDeque<MonitorAction>,
 }
 
@@ -93,10 +94,7 @@ impl HolderMonitor {
     pub fn handle_reply(&mut self, now: Duration, node: NodeId, reply: Reply) {
         let (holder, time) = self.get_holder(now, node);
         holder.has_pending_pulls = reply.has_pending_pulls;
-        let evidence = match reply.oldest_pull_at {
-            Some(sent_at) if now >= sent_at + ACKNOWLEDGEMENT_TIMEOUT => Evidence::DelayedBytes,
-            _ => Evidence::Message,
-        };
+        let evidence = classify_reply(now, reply.oldest_pull_at);
         let is_answer = reply.oldest_pull_at.is_some() || !reply.has_pending_pulls;
         holder.add_evidence(time, evidence, is_answer);
     }
@@ -104,7 +102,7 @@ impl HolderMonitor {
     /// Some leaves from `node` have passed their proof.
     pub fn handle_verified_block(&mut self, now: Duration, node: NodeId) {
         let (holder, time) = self.get_holder(now, node);
-        holder.add_evidence(time, Evidence::VerifiedBlock, true);
+        holder.add_evidence(time, Evidence::Strong, true);
     }
 
     /// `node` has refused some leaves of `version`.
@@ -117,23 +115,38 @@ impl HolderMonitor {
     pub fn handle_error(&mut self, now: Duration, node: NodeId) {
         let (holder, time) = self.get_holder(now, node);
         holder.has_pending_pulls = false;
-        holder.add_failure(time, Evidence::VerifiedBlock);
+        holder.add_failure(time, Failure::Error);
     }
 
-    /// What was sent to a source has been unacknowledged for [`ACKNOWLEDGEMENT_TIMEOUT`], or it has
+    /// What was sent to a source has been unacknowledged for [`super::ACKNOWLEDGEMENT_TIMEOUT`], or it has
     /// no route. The source is the holder `node`, or else a relay.
     pub fn handle_path_timeout(&mut self, now: Duration, node: Option<NodeId>) {
-        self.advance_clock(now);
-        self.path_timeout_count += u64::from(!node.is_some_and(|node| self.is_failing(node)));
+        let time = self.advance_clock(now);
+        if !node.is_some_and(|node| self.is_failing(node)) {
+            self.path_timeout_at = Some(time);
+        }
     }
 
-    /// A ping of `node` has ended, however late. A reply from another node counts as an error.
-    pub fn handle_ping_result(&mut self, now: Duration, node: NodeId, reply: Option<ProbeReply>) {
+    /// The ping of `node` from `sent_at` has ended, however late. A reply from another node counts as
+    /// an error.
+    pub fn handle_ping_result(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        sent_at: Duration,
+        reply: Option<ProbeReply>,
+    ) {
         let (holder, time) = self.get_holder(now, node);
         let Some(reply) = reply.filter(|reply| reply.node == Some(node)) else {
-            return holder.add_failure(time, Evidence::VerifiedBlock);
+            holder.ping_reply = None;
+            return holder.add_failure(time, Failure::Error);
         };
-        holder.add_evidence(time, Evidence::Message, !holder.has_pending_pulls);
+        let evidence = classify_reply(now, Some(sent_at));
+        holder.add_evidence(time, evidence, !holder.has_pending_pulls);
+        holder.is_prompt |= evidence == Evidence::Weak;
+        holder.ping_reply = holder
+            .ping_reply
+            .max(Some((sent_at, now.saturating_sub(sent_at))));
         holder.revision = reply.absence_revision;
     }
 
@@ -154,22 +167,21 @@ impl HolderMonitor {
     pub fn handle_liveness(&mut self, now: Duration, reply: &LivenessReply) {
         let (time, delay) = (self.advance_clock(now), now.saturating_sub(reply.sent_at));
         let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
-        let timely = HeartbeatAges {
-            sent: reply.heartbeat_age,
-            received: reply.heartbeat_age,
+        let timely = LateNode {
+            heartbeat_age: Some(reply.heartbeat_age),
+            renewal_age: Some(reply.heartbeat_age),
+            is_expired: false,
         };
         for node in self.watched_nodes.iter().take(reply.watched_count) {
             let holder = self.holders.get_mut(node).expect("it is watched");
-            let ages = late_nodes.get(node).copied().unwrap_or(Some(timely));
-            if let Some(ages) = ages {
-                let until = (time + SUSPICION_TIMEOUT).saturating_sub(ages.sent + delay);
-                holder.alive_until = holder.alive_until.max(until);
-            }
-            let silence = ages.map_or(reply.healthy_duration, |ages| ages.received);
-            holder.add_silence(time, reply.sent_at.min(now), silence);
+            let answer = late_nodes.get(node).unwrap_or(&timely);
+            holder.add_liveness(time, now - delay, delay, answer);
         }
-        self.late_nodes.extend(late_nodes.into_keys());
-        for &(node, revision) in &reply.damaged_nodes {
+        for (node, late) in late_nodes {
+            *self.late_nodes.entry(node).or_default() |=
+                late.renewal_age.is_none_or(|age| age >= REPORT_DELAY);
+        }
+        for &(node, revision) in &reply.revisions {
             if let Some(holder) = self.holders.get_mut(&node) {
                 holder.revision = Some(revision);
             }
@@ -187,20 +199,22 @@ impl HolderMonitor {
     /// Queries the replicas if that is due, and renews the leases of the late nodes that answer here.
     pub(super) fn request_liveness(&mut self, now: Duration, needs_revisions: bool) {
         self.needs_revisions |= needs_revisions;
-        if is_recent(self.queried_at, self.time, QUERY_INTERVAL) {
+        let is_heard = |node: &NodeId| {
+            (self.holders.get(node)).is_some_and(|holder| holder.heard_at > self.queried_at)
+        };
+        let heard = self.late_nodes.iter().filter(|(node, _)| is_heard(node));
+        if is_recent(self.queried_at, self.time, QUERY_INTERVAL)
+            && !heard.clone().any(|(_, &is_expiring)| is_expiring)
+        {
             return;
         }
-        let previous_at = self.queried_at.replace(self.time);
-        let mut heard_nodes = Vec::from_iter(std::mem::take(&mut self.late_nodes));
-        heard_nodes.retain(|node| {
-            (self.holders.get(node)).is_some_and(|holder| holder.heard_at > previous_at)
-        });
+        let heard_nodes = heard.map(|(&node, _)| node).collect();
+        (self.queried_at, self.late_nodes) = (Some(self.time), BTreeMap::new());
         let query = LivenessQuery {
             sent_at: now,
             watched_nodes: self.watched_nodes.clone(),
-            failed_nodes: Vec::new(),
             heard_nodes,
-            needs_damage: std::mem::take(&mut self.needs_revisions),
+            needs_revisions: std::mem::take(&mut self.needs_revisions),
         };
         self.actions.push_back(MonitorAction::QueryLiveness(query));
     }
@@ -222,5 +236,13 @@ impl HolderMonitor {
             HolderState::default()
         });
         (holder, time)
+    }
+}
+
+/// Returns what bytes show that arrive while a request from `sent_at` is unanswered.
+fn classify_reply(now: Duration, sent_at: Option<Duration>) -> Evidence {
+    match sent_at {
+        Some(sent_at) if now >= sent_at + PROMPT_REPLY_LIMIT => Evidence::Strong,
+        _ => Evidence::Weak,
     }
 }

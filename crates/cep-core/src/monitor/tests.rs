@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
-use cep_messages::liveness::NodeHeartbeat;
+use cep_messages::liveness::{LivenessQuery, NodeHeartbeat};
 use cep_messages::pull::{Absence, Absences, MAX_TEST_LEAF_COUNT, ProbeReply};
 
 use super::*;
@@ -69,8 +69,7 @@ impl Reader {
                 let heartbeat = NodeHeartbeat {
                     node: NODE,
                     sent_at: Some(self.now),
-                    is_saturated: false,
-                    is_lagging: false,
+                    needs_clock: false,
                     absence_revision: None,
                 };
                 if *has_heartbeats {
@@ -95,6 +94,7 @@ impl Reader {
         match &action {
             MonitorAction::QueryLiveness(query) => {
                 for (table, _) in &mut self.replicas {
+                    table.handle_heard_nodes(now, &query.heard_nodes);
                     let reply = table.answer_query(now, query);
                     self.monitor.handle_liveness(now, &reply);
                 }
@@ -107,7 +107,7 @@ impl Reader {
                     delivered_host: None,
                     absence_revision: None,
                 };
-                self.monitor.handle_ping_result(now, NODE, Some(reply));
+                self.monitor.handle_ping_result(now, NODE, now, Some(reply));
             }
             MonitorAction::ListAbsences { .. } => {
                 if let Some(absences) = self.absences.clone() {
@@ -173,6 +173,31 @@ fn silent_holder_is_lost_only_if_its_lease_has_expired_at_every_replica() {
 }
 
 #[test]
+fn restarted_replica_neither_confirms_nor_prevents_a_loss() {
+    let mut reader = Reader::new(&[false; 2]);
+    reader.run(15);
+    reader.replicas[0].0 = HeartbeatTable::new(reader.now);
+    assert!(reader.run(9).is_lost);
+    reader.replicas.pop();
+    assert!(!reader.run(9).is_lost);
+    assert!(reader.run(6).is_lost);
+}
+
+#[test]
+fn one_reply_in_each_20_s_keeps_the_lease_at_the_replicas() {
+    let (mut reader, mut query) = (Reader::new(&[false]), LivenessQuery::default());
+    query.watched_nodes.push(NODE);
+    for time_s in 1..400 {
+        reader.run(1);
+        if time_s % 19 == 0 {
+            reader.send_reply(None, false);
+        }
+        let reply = reader.replicas[0].0.answer_query(reader.now, &query);
+        assert!(!reply.late_nodes[0].1.is_expired, "at {time_s} s");
+    }
+}
+
+#[test]
 fn evidence_from_before_a_pause_shows_no_loss() {
     let mut reader = Reader::new(&[false]);
     assert!(reader.run(30).is_lost);
@@ -192,7 +217,7 @@ fn pause_postpones_a_report_by_its_duration() {
 }
 
 #[test]
-fn each_failure_ends_only_with_its_own_evidence() {
+fn failure_ends_only_with_strong_evidence() {
     for has_error in [false, true] {
         let mut reader = Reader::new(&[true]);
         reader.monitor.handle_attempt(Duration::ZERO, NODE);
@@ -202,8 +227,9 @@ fn each_failure_ends_only_with_its_own_evidence() {
         }
         reader.send_reply(Some(1), true);
         assert!(reader.monitor.is_failing(NODE));
-        reader.send_reply(Some(9), true);
-        assert_eq!(reader.monitor.is_failing(NODE), has_error);
+        reader.send_reply(Some(2), true);
+        assert!(!reader.monitor.is_failing(NODE));
+        reader.monitor.handle_error(reader.now, NODE);
         reader.monitor.handle_verified_block(reader.now, NODE);
         assert!(!reader.monitor.is_failing(NODE));
     }
@@ -222,7 +248,7 @@ fn idle_connection_answers_no_pull_of_another() {
 }
 
 #[test]
-fn test_follows_a_ping_reply_and_withdraws_the_report_with_the_list() {
+fn test_follows_a_ping_reply_and_withdraws_the_report() {
     let mut reader = Reader::new(&[false]);
     reader.run(60);
     let find_test = |reader: &Reader| {
@@ -239,9 +265,7 @@ fn test_follows_a_ping_reply_and_withdraws_the_report_with_the_list() {
 
     reader.send_reply(Some(0), false);
     reader.monitor.handle_verified_block(reader.now, NODE);
-    assert!(!reader.run(1).reported.is_empty(), "it has no list yet");
-    reader.absences = Some(Absences::default());
-    assert!(reader.run(8).reported.is_empty());
+    assert!(reader.run(1).reported.is_empty());
 }
 
 #[test]
@@ -269,10 +293,12 @@ fn listed_range_is_lost_only_for_a_final_reason() {
 #[test]
 fn change_of_the_fault_does_not_restart_the_clock() {
     let mut reader = Reader::new(&[false]);
-    reader.run(12);
-    reader.refuse_segment(Absence::Damaged);
+    reader.run(19);
     reader.monitor.handle_verified_block(reader.now, NODE);
-    assert!(!reader.run(9).reported.is_empty());
+    reader.absences = Some(Absences::default());
+    assert!(reader.run(5).unsupported.is_empty());
+    reader.refuse_segment(Absence::Blocked);
+    assert!(!reader.run(1).reported.is_empty());
 }
 
 #[test]
@@ -290,7 +316,7 @@ fn queued_holder_gets_no_request_and_is_judged_by_the_leader() {
 fn path_timeout_causes_one_ping_of_each_needed_holder() {
     let mut reader = Reader::new(&[true]);
     reader.answers_pings = true;
-    reader.run(1);
+    reader.run(6);
     reader.monitor.handle_path_timeout(reader.now, None);
     reader.run(60);
     assert!(matches!(reader.requests[..], [MonitorAction::Ping { .. }]));

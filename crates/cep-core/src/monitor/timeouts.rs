@@ -13,15 +13,17 @@ pub const UNAVAILABLE_THRESHOLD: Duration = SUSPICION_TIMEOUT.saturating_add(REP
 pub const QUERY_INTERVAL: Duration = Duration::from_secs(3);
 /// The interval of the requests for a list of absences on which a report depends.
 pub(super) const LIST_INTERVAL: Duration = Duration::from_secs(2);
-/// The interval of the pings and of the tests of one holder. A report is withdrawn within this time
-/// and a few checks after the holder's return.
-pub(super) const TEST_INTERVAL: Duration = Duration::from_secs(6);
+/// The interval of the pings and of the tests of one holder. A report is withdrawn within this time,
+/// [`PROMPT_REPLY_LIMIT`] and a few checks after the holder's return.
+pub(super) const TEST_INTERVAL: Duration = Duration::from_secs(5);
+/// A holder without a queue answers a ping, or starts its response to a pull, within this time.
+pub(super) const PROMPT_REPLY_LIMIT: Duration = Duration::from_secs(2);
 /// A path that works has carried a request and its acknowledgement within this time.
 pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which a reader updates its watch.
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// A clock that is read this much later than expected shows that the process was paused.
-const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+pub const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
 /// A clock that stops while its process is paused, or does not read it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,6 +33,14 @@ pub struct RunningClock {
 }
 
 impl RunningClock {
+    /// Returns a clock whose running time is zero at `now`.
+    pub fn start_at(now: Duration) -> Self {
+        Self {
+            read_at: now,
+            time: Duration::ZERO,
+        }
+    }
+
     /// Returns the running time at `now`, for a caller that reads it at least every `interval`.
     pub fn get_time(&self, now: Duration, interval: Duration) -> Duration {
         let elapsed = now.saturating_sub(self.read_at);

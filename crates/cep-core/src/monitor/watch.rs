@@ -8,9 +8,9 @@ use std::time::Duration;
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
 use cep_messages::pull::{Absence, Absences};
 
-use super::holder::{ListDemand, is_recent};
+use super::holder::{Failure, ListDemand, is_recent};
 use super::holder_monitor::{HolderMonitor, MonitorAction, TestPull};
-use super::timeouts::{QUERY_INTERVAL, REPORT_DELAY, SUSPICION_TIMEOUT};
+use super::timeouts::{ACKNOWLEDGEMENT_TIMEOUT, QUERY_INTERVAL, REPORT_DELAY, SUSPICION_TIMEOUT};
 
 /// Numbers the leaves that a reader needs. Those numbers are the *positions* of a watch.
 pub trait LeafMap {
@@ -70,9 +70,16 @@ struct WatchedHolder {
     is_suspect: bool,
     is_failing: bool,
     is_queued: bool,
+    /// Whether it has sent nothing since the path to any source stopped. Its heartbeats then prove nothing.
+    may_be_cut_off: bool,
 }
 
 impl WatchedHolder {
+    /// Returns those of `positions` that it holds and does not list as absent.
+    fn select_served(&self, positions: &RangeSet) -> RangeSet {
+        self.positions.intersect(positions).subtract(&self.absent)
+    }
+
     fn select_absent(&self, predicate: impl Fn(Absence) -> bool) -> RangeSet {
         let entries = self.absences.iter();
         let selected = entries.filter(|&(&reason, _)| predicate(reason));
@@ -85,15 +92,21 @@ impl WatchedHolder {
 pub struct AvailabilityWatch {
     version: VersionId,
     holders: BTreeMap<NodeId, WatchedHolder>,
-    /// The real time since which the reader waits.
+    /// The real time since which the reader waits, and the running time of the first update.
     started_at: Duration,
-    /// The running time until which a holder needs no sign of life. It is set by the first update.
-    trusted_until: Option<Duration>,
-    /// The unsupported positions by the running time since which they are, in ascending order.
+    first_update_at: Option<Duration>,
+    /// The running time until which a holder needs no sign of life.
+    trusted_until: Duration,
+    /// The unsupported and the `recovered` positions, by the running time since which they have been
+    /// unsupported, in ascending order.
     unsupported_since: Vec<(Duration, RangeSet)>,
+    /// The missing positions that any holder lists as absent.
+    listed: RangeSet,
+    /// The positions whose holder has just returned, and when the last of them did.
+    recovered: RangeSet,
+    recovered_at: Option<Duration>,
     /// When an unsupported position last arrived.
     arrived_at: Option<Duration>,
-    path_timeout_count: Option<u64>,
     verdict: Verdict,
 }
 
@@ -103,10 +116,13 @@ impl AvailabilityWatch {
             version,
             holders: BTreeMap::new(),
             started_at,
-            trusted_until: None,
+            first_update_at: None,
+            trusted_until: Duration::ZERO,
             unsupported_since: Vec::new(),
+            listed: RangeSet::new(),
+            recovered: RangeSet::new(),
+            recovered_at: None,
             arrived_at: None,
-            path_timeout_count: None,
             verdict: Verdict::default(),
         }
     }
@@ -122,6 +138,10 @@ impl AvailabilityWatch {
         if let Some(holder) = self.holders.get_mut(&node) {
             holder.address = Some(address);
         }
+    }
+
+    pub fn get_start_time(&self) -> Duration {
+        self.started_at
     }
 
     pub fn get_verdict(&self) -> &Verdict {
@@ -147,7 +167,7 @@ impl AvailabilityWatch {
             .iter()
             .filter(|(_, holder)| !holder.is_failing && !holder.is_queued);
         holders.filter_map(|(&node, holder)| {
-            let served = (holder.positions.intersect(positions)).subtract(&holder.absent);
+            let served = holder.select_served(positions);
             (!served.is_empty()).then_some((node, holder.address?, served))
         })
     }
@@ -163,17 +183,26 @@ impl AvailabilityWatch {
         scope: Scope<'_>,
     ) {
         let (time, waited) = (monitor.advance_clock(now), now - self.started_at.min(now));
-        let first_limit = time + SUSPICION_TIMEOUT.saturating_sub(waited);
-        let trusted_until = *self.trusted_until.get_or_insert(first_limit);
+        if self.first_update_at.is_none() {
+            self.first_update_at = Some(time);
+            self.trusted_until =
+                time + SUSPICION_TIMEOUT.saturating_sub(waited).max(QUERY_INTERVAL);
+        }
+        let stalled_at = (monitor.path_timeout_at)
+            .filter(|&timeout_at| Some(timeout_at) >= self.first_update_at)
+            .map(|timeout_at| timeout_at.saturating_sub(ACKNOWLEDGEMENT_TIMEOUT));
         for (&node, holder) in &mut self.holders {
             let (state, _) = monitor.get_holder(now, node);
             let queued = scope
                 .queued_nodes
                 .and_then(|nodes| nodes.get(&node).copied());
-            let is_silent = state.is_overdue(time) || time >= state.alive_until.max(trusted_until);
+            holder.may_be_cut_off = state.heard_at < stalled_at;
+            let is_silent = state.is_overdue(time)
+                || time >= state.alive_until.max(self.trusted_until)
+                || holder.may_be_cut_off && !is_recent(stalled_at, time, SUSPICION_TIMEOUT);
             (holder.is_queued, holder.is_suspect) = (queued.is_some(), queued.unwrap_or(is_silent));
             holder.is_failing = !holder.is_queued && state.is_failing(time);
-            if holder.is_failing {
+            if state.failure == Some(Failure::Error) {
                 // It may return without some bytes and with no revision, so it needs a list.
                 state.lists.entry(self.version).or_default();
             }
@@ -195,29 +224,41 @@ impl AvailabilityWatch {
         self.request_evidence(now, monitor, leaves, missing, scope);
     }
 
-    /// A position becomes unsupported when no holder may serve it, and stays so until one is known to.
+    /// A position becomes unsupported when no holder may serve it, and stays so until one has answered.
+    /// If that holder then lists it as absent, its clock continues.
     fn update_unsupported(&mut self, monitor: &HolderMonitor, missing: &RangeSet) {
-        let (time, previous) = (monitor.time, &self.verdict.unsupported);
-        if !previous.subtract(missing).is_empty() {
+        let (time, previous) = (monitor.time, self.verdict.unsupported.intersect(missing));
+        if previous != self.verdict.unsupported {
             self.arrived_at = Some(time);
         }
-        let mut kept = previous.intersect(missing);
-        let mut added = self.collect_positions(missing, |holder| match holder.is_suspect {
+        let listed = self.collect_positions(missing, |holder| holder.select_absent(|_| true));
+        let suspect = self.collect_positions(missing, |holder| match holder.is_suspect {
             true => holder.positions.clone(),
-            false => holder.select_absent(|_| true),
+            false => RangeSet::new(),
         });
+        let (mut kept, mut added) = (previous.clone(), suspect.union(&listed));
         for (node, holder) in &self.holders {
             if holder.is_suspect || added.is_empty() && kept.is_empty() {
                 continue;
             }
             let served = holder.positions.subtract(&holder.absent);
             added = added.subtract(&served);
-            if holder.is_queued || monitor.holders[node].is_verified(time, self.version) {
+            if holder.is_queued || monitor.holders[node].is_verified(time) {
                 kept = kept.subtract(&served);
             }
         }
+        if !is_recent(self.recovered_at, time, SUSPICION_TIMEOUT) {
+            self.recovered = RangeSet::new();
+        }
+        let recovered = previous.subtract(&kept).subtract(&self.listed);
+        if !recovered.is_empty() {
+            (self.recovered, self.recovered_at) = (self.recovered.union(&recovered), Some(time));
+        }
+        kept = kept.union(&added.intersect(&listed).intersect(&self.recovered));
+        (self.recovered, self.listed) = (self.recovered.subtract(&added), listed);
+        let timed = kept.union(&self.recovered);
         self.unsupported_since.retain_mut(|(_, positions)| {
-            *positions = positions.intersect(&kept);
+            *positions = positions.intersect(&timed);
             !positions.is_empty()
         });
         added = added.subtract(&kept);
@@ -229,8 +270,10 @@ impl AvailabilityWatch {
     fn update_report(&mut self, now: Duration, monitor: &HolderMonitor) {
         let (time, mut reported) = (monitor.time, RangeSet::new());
         for (since, positions) in &self.unsupported_since {
-            if let Some(age) = time.checked_sub(*since + REPORT_DELAY) {
-                (reported, self.verdict.report_age) = (reported.union(positions), age);
+            let positions = positions.subtract(&self.recovered);
+            if time >= *since + REPORT_DELAY && !positions.is_empty() {
+                reported = reported.union(&positions);
+                self.verdict.report_age = time - (*since + REPORT_DELAY);
             }
         }
         let is_lost_by = |(node, holder): (&NodeId, &WatchedHolder)| {
@@ -253,7 +296,7 @@ impl AvailabilityWatch {
             !holder.is_queued
                 && state.is_overdue(time.saturating_sub(QUERY_INTERVAL))
                 && time < state.alive_until
-                && !self.select_untested(holder).is_empty()
+                && !holder.select_served(&self.verdict.unsupported).is_empty()
         };
         let cut_off = self.holders.iter().filter(is_cut_off);
         self.verdict.cut_off_nodes = cut_off.map(|(&node, _)| node).collect();
@@ -283,12 +326,18 @@ impl AvailabilityWatch {
         missing: &RangeSet,
         scope: Scope<'_>,
     ) {
-        let (time, version, count) = (monitor.time, self.version, monitor.path_timeout_count);
-        let may_be_partitioned = self.path_timeout_count.replace(count).unwrap_or(count) != count;
+        let (time, version) = (monitor.time, self.version);
         // Faults of several holders of one range are sought together, so that their waits do not add up.
-        let blocked = self.collect_positions(missing, |holder| {
-            holder.select_absent(|reason| !reason.is_final())
-        });
+        // Holders can share a file system, so those of a blocked file, or else of its disk, are tested.
+        let select_blocked = |holder: &WatchedHolder| {
+            (holder.select_absent(|reason| reason == Absence::Blocked)).intersect(missing)
+        };
+        let blocked_files = self.collect_positions(missing, select_blocked);
+        let blocked_disks =
+            self.collect_positions(missing, |holder| match select_blocked(holder).is_empty() {
+                true => RangeSet::new(),
+                false => holder.positions.clone(),
+            });
         let mut doubted = self.collect_positions(missing, |holder| match holder.is_failing {
             true => holder.positions.clone(),
             false => holder.select_absent(|reason| reason != Absence::NotPublished),
@@ -305,28 +354,37 @@ impl AvailabilityWatch {
             if holder.is_queued && (holder.is_suspect || !is_decisive) {
                 continue;
             }
-            if is_decisive || !holder.is_failing && (holder.is_suspect || may_be_partitioned) {
+            if is_decisive || !holder.is_failing && (holder.is_suspect || holder.may_be_cut_off) {
                 monitor.request_ping(now, node, address);
             }
             let (state, _) = monitor.get_holder(now, node);
-            let is_asked = is_decisive && state.is_answering(time);
-            if holder.is_failing && !is_asked {
+            if holder.is_failing && !(is_decisive && state.accepts_requests(time)) {
                 continue;
             }
-            let demand = match is_decisive {
-                true if is_asked => ListDemand::Repeatedly,
-                false if holds(&doubted) => ListDemand::Once,
-                _ => ListDemand::OnChange,
+            let is_listed = holder
+                .absent
+                .iter()
+                .any(|run| self.verdict.unsupported.overlaps(&run));
+            let demand = if is_listed {
+                ListDemand::Repeatedly
+            } else if holder.is_failing || !is_decisive && holds(&doubted) {
+                ListDemand::Once
+            } else {
+                ListDemand::OnChange
             };
             let needs_list = state.take_list_request(time, version, demand);
-            let tested = match (state.is_test_due(time), holder.is_failing) {
-                (true, true) => self.select_untested(holder),
-                (true, false) => blocked
-                    .intersect(&holder.positions)
-                    .subtract(&holder.absent),
-                (false, _) => RangeSet::new(),
+            let candidates = match (state.is_test_due(time), holder.is_failing) {
+                (true, true) => &[&self.verdict.unsupported][..],
+                (true, false) if select_blocked(holder).is_empty() => {
+                    &[&blocked_files, &blocked_disks]
+                }
+                (true, false) => &[&blocked_files],
+                _ => &[],
             };
-            let blocks = leaves.select_test_blocks(&tested);
+            let mut tests = candidates
+                .iter()
+                .map(|positions| leaves.select_test_blocks(&holder.select_served(positions)));
+            let blocks = tests.find(|blocks| !blocks.is_empty()).unwrap_or_default();
             let test = (!blocks.is_empty()).then(|| {
                 state.add_test(time);
                 MonitorAction::Test(TestPull {
@@ -345,11 +403,6 @@ impl AvailabilityWatch {
             });
             monitor.actions.extend(list.into_iter().chain(test));
         }
-    }
-
-    /// Returns the unsupported positions that `holder` would support if it passed a test.
-    fn select_untested(&self, holder: &WatchedHolder) -> RangeSet {
-        (holder.positions.intersect(&self.verdict.unsupported)).subtract(&holder.absent)
     }
 
     /// Returns those of `positions` that `select` returns for any holder.

@@ -9,7 +9,6 @@ use cep_layout::{LEAF_BYTES, NodeId, PeerId, RangeSet};
 use cep_messages::dispatch::{Assignment, AssignmentResult, Rank, Shortfall, ShortfallCause};
 use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
-use super::availability::{DirectPull, TEST_PRIORITY};
 use super::coverage::{ClaimedBlock, Coverage};
 use super::positions::{PositionSet, clip};
 
@@ -91,9 +90,10 @@ impl ActiveAssignment {
         )
     }
 
-    pub fn direct(pull: DirectPull) -> Self {
-        let assigned = AssignedSource::new(pull.address, None, Some(pull.node));
-        Self::new(vec![assigned], pull.positions, pull.priority, None)
+    /// It has the lowest priority, so that it does not delay the first copies that a leader has ordered.
+    pub fn direct(node: NodeId, address: SocketAddr, positions: RangeSet) -> Self {
+        let assigned = AssignedSource::new(address, None, Some(node));
+        Self::new(vec![assigned], positions, u8::MAX, None)
     }
 
     fn new(
@@ -124,8 +124,7 @@ impl ActiveAssignment {
 
     /// Claims the blocks of the next pull of about `pull_bytes` from the source of `source_index`.
     ///
-    /// A direct pull waits for positions that are in flight from another source. A range is reported
-    /// only after each of its holders has sent a negative reply, so all are asked at once.
+    /// A direct pull waits for positions that are in flight from another source.
     pub fn claim_blocks(
         &mut self,
         source_index: usize,
@@ -141,12 +140,8 @@ impl ActiveAssignment {
             None => coverage.select_in_flight(&assigned.pending),
         };
         let deferred = coverage.take_deferred(&mut assigned.pending);
-        let mut blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
+        let blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
         assigned.pending.extend(deferred.iter());
-        if blocks.is_empty() && self.message.is_none() && self.priority == TEST_PRIORITY {
-            blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
-            blocks.iter_mut().for_each(|block| block.is_stored = false);
-        }
         assigned.pending.extend(postponed.iter());
         blocks
     }

@@ -14,11 +14,20 @@ use super::positions::{PositionSet, Positions, SegmentPositions, clip};
 pub struct ClaimedBlock {
     pub segment: SegmentId,
     pub leaves: RangeSet,
-    /// False for leaves beyond the window of a stream and for samples, which only test their holder.
-    /// The driver verifies and drops them.
-    pub is_stored: bool,
     /// `leaves` and the unselected gaps between them.
     pub(super) positions: RangeSet,
+}
+
+impl ClaimedBlock {
+    /// Returns a block that claims nothing, as that of a test.
+    pub fn new(segment: SegmentId, leaves: RangeSet) -> Self {
+        let positions = RangeSet::new();
+        Self {
+            segment,
+            leaves,
+            positions,
+        }
+    }
 }
 
 /// Every set may also contain unselected positions.
@@ -242,43 +251,10 @@ impl Coverage {
                 _ => blocks.push(ClaimedBlock {
                     segment: segment_id,
                     leaves,
-                    is_stored: true,
                     positions: span.into(),
                 }),
             }
         }
-        blocks
-    }
-
-    /// Returns one missing leaf of each of the first `block_limit` segments in `pending`, and removes
-    /// those segments from it. The leaves are not claimed, so several holders can be asked for one.
-    pub fn take_samples(&self, pending: &mut RangeSet, block_limit: usize) -> Vec<ClaimedBlock> {
-        let (mut blocks, mut end): (Vec<ClaimedBlock>, _) = (Vec::new(), u64::MAX);
-        let missing = self.intersect_missing(pending);
-        for (segment, range) in missing.iter().flat_map(|range| self.positions.split(range)) {
-            let (id, leaves) = (segment.record.id, segment.to_leaves(&range));
-            let find_leaf = |start| {
-                let leaf = self.positions.layout().find_selected_leaf(id, start);
-                leaf.filter(|&leaf| leaf < leaves.end)
-            };
-            // A header, and the read-ahead of received leaves, are likely to be in the page cache.
-            let starts = [leaves.start.midpoint(leaves.end), leaves.start];
-            if blocks.last().is_none_or(|block| block.segment != id)
-                && let Some(leaf) = starts.into_iter().find_map(find_leaf)
-            {
-                if blocks.len() == block_limit {
-                    end = range.start;
-                    break;
-                }
-                blocks.push(ClaimedBlock {
-                    segment: id,
-                    leaves: (leaf..leaf + 1).into(),
-                    is_stored: false,
-                    positions: RangeSet::new(),
-                });
-            }
-        }
-        pending.remove(0..end);
         blocks
     }
 

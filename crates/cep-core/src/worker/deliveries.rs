@@ -28,7 +28,7 @@ impl Worker {
     pub fn handle_deferred(&mut self, now: Duration, id: u64) {
         if let Some(pull) = self.pulls.get_mut(&id) {
             pull.is_deferred = true;
-            self.availability.has_relay |= pull.node.is_none();
+            self.has_relay |= pull.node.is_none();
             let address = pull.address;
             self.handle_activity(now, address);
             self.may_pull = true;
@@ -60,7 +60,7 @@ impl Worker {
             }
             mean_round_trip = source.window.get_mean_round_trip();
         }
-        self.availability.has_relay |= pull.node.is_none();
+        self.has_relay |= pull.node.is_none();
         self.held_bytes += delivery.selected_bytes;
         self.download_reporter
             .record_delivery(now, delivery.selected_bytes);
@@ -93,26 +93,18 @@ impl Worker {
             BlockOutcome::Complete => (&block.leaves, None),
             BlockOutcome::Partial { served, reason } => (served, Some(*reason)),
         };
-        if block.is_stored {
-            self.coverage.add_held(block.segment, served);
-        }
-        let positions = self.coverage.positions.locate_leaves(block.segment, served);
-        let segment = self.coverage.positions.get_segment(block.segment);
-        let segment = segment.map_or(0..0, |segment| segment.get_range());
-        self.availability
-            .handle_response(now, pull.sent_at, pull.node, &segment, positions);
-        if block.is_stored && !served.is_empty() {
+        self.coverage.add_held(block.segment, served);
+        if !served.is_empty() {
             self.progress_at = now;
         }
         if let Some(absence) = absence {
-            self.apply_absence(now, pull, block, served, absence);
+            self.apply_absence(pull, block, served, absence);
         }
     }
 
     /// Records why the source has not served all of `block`, and passes the rest to the next fallback.
     fn apply_absence(
         &mut self,
-        now: Duration,
         pull: &OutstandingPull,
         block: &ClaimedBlock,
         served: &RangeSet,
@@ -129,17 +121,10 @@ impl Worker {
             .filter(|_| {
                 matches!(
                     absence,
-                    Absence::NotHeld | Absence::Unready | Absence::Blocked
+                    Absence::NotHeld | Absence::Unready | Absence::Blocked | Absence::TimedOut
                 ) && pull.node.is_some()
             })
             .map(|segment| segment.get_range());
-        if let Some(node) = pull.node {
-            let lacking = absent_segment
-                .clone()
-                .map_or_else(|| unserved.clone(), Into::into);
-            self.availability
-                .handle_negative_reply(now, node, &lacking, absence, &self.coverage);
-        }
         let Some(assignment) = self.assignments.get_mut(&pull.assignment) else {
             return;
         };

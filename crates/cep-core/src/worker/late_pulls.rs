@@ -10,7 +10,6 @@ use cep_layout::RangeSet;
 use cep_messages::dispatch::ShortfallCause;
 
 use super::assignment::AssignedSource;
-use super::coverage::ClaimedBlock;
 use super::pulls::OutstandingPull;
 use super::{Action, Worker};
 
@@ -92,22 +91,6 @@ impl Worker {
             assigned.abandon(ShortfallCause::Failed);
         }
         self.may_pull = true;
-    }
-
-    /// If other sources than `address` owe all missing `positions`, makes their oldest pull late,
-    /// so that a probe of `address` has something to ask for.
-    pub(super) fn release_for_probe(&mut self, address: SocketAddr, positions: &RangeSet) {
-        let missing = self.coverage.intersect_missing(positions);
-        if self.coverage.intersect_in_flight(&missing) != missing {
-            return;
-        }
-        let overlaps = |block: &ClaimedBlock| !block.positions.intersect(&missing).is_empty();
-        let ids = self.select_pulls(|pull| {
-            pull.address != address && !pull.is_accepted && pull.blocks.iter().any(overlaps)
-        });
-        if let Some(&id) = ids.iter().min() {
-            self.release_pull(id, AssignedSource::add_failure);
-        }
     }
 
     /// Forgets the pulls of a connection that has ended, and returns them to the leader.

@@ -1,15 +1,17 @@
 //! The state machine of a receiver: what to pull, when to report, and what is unavailable.
 //!
-//! The driver passes every event to a `handle_*` method, then calls [`Worker::poll_action`] until
-//! it returns none, and sleeps no longer than [`Worker::poll_timeout`]. It passes a response to
-//! [`Worker::accept_response`], verifies and stores it, and calls [`Worker::handle_delivery`].
+//! The driver passes every event to a `handle_*` method, calls [`Worker::check_holders`] if that is
+//! due, then [`Worker::poll_action`] until it returns none, and sleeps no longer than
+//! [`Worker::poll_timeout`]. It passes a response to [`Worker::accept_response`], verifies and stores
+//! it, and calls [`Worker::handle_delivery`]. It also feeds the process's [monitor](crate::monitor).
 
 mod assignment;
-mod availability;
 mod coverage;
 mod deliveries;
+mod direct_pulls;
 mod download_reporter;
 mod late_pulls;
+mod leader_view;
 mod positions;
 mod pulls;
 mod relay;
@@ -31,17 +33,13 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_messages::dispatch::{AssignmentId, UploadLoad, WorkerCommand, WorkerReport};
-use cep_messages::liveness::LivenessQuery;
 
 use assignment::{ActiveAssignment, AssignmentKey};
-use availability::Availability;
-pub use availability::{
-    PROBE_INTERVAL, PathError, ReportState, UNAVAILABLE_THRESHOLD, UnavailableReason,
-};
 pub use coverage::ClaimedBlock;
 use coverage::Coverage;
 pub use deliveries::Delivery;
 use download_reporter::DownloadReporter;
+use leader_view::LeaderView;
 use pulls::OutstandingPull;
 pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
@@ -51,12 +49,14 @@ use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
 pub use stream::MIN_WINDOW_BYTES;
 use stream::Stream;
+pub use supervision::PathError;
+use supervision::RELAYED_PING_DELAY;
 use unavailable::Report;
-pub use unavailable::UnavailableExtent;
+pub use unavailable::{ReportState, UnavailableExtent};
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
 
-/// How long a request without progress waits while the leader tries routes through other nodes.
-const REROUTING_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::monitor::AvailabilityWatch;
+pub use crate::monitor::UnavailableReason;
 
 /// What the driver must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,12 +67,6 @@ pub enum Action {
     Cancel(SocketAddr, u64),
     /// Send a probe on the connection that has pulls.
     Probe(SocketAddr),
-    /// Ask the holder what it lacks of the version, after connecting if necessary.
-    ListHoldings(SocketAddr),
-    /// Send a ping, which has a connection of its own and no TLS handshake.
-    Ping(SocketAddr),
-    /// Send the query to every replica that has a connection.
-    QueryLiveness(LivenessQuery),
     /// Close the connection. Its pulls have ended, so nothing more from it may be stored.
     Disconnect(SocketAddr),
     /// Send a report to the leader.
@@ -114,18 +108,23 @@ pub struct Worker {
     next_pull_at: Duration,
     /// Whether an event since the last attempt may have made another pull possible.
     may_pull: bool,
-    availability: Availability,
+    watch: AvailabilityWatch,
+    leader: LeaderView,
     report: Report,
     reporter: Reporter,
     download_reporter: DownloadReporter,
     upload_load: UploadLoad,
     /// Whether a leader has acknowledged the request, in this run or an earlier one.
     is_acknowledged: bool,
-    /// The start of the last session, or the end of the last wait for a busy node. Routes need their
-    /// own time after each.
-    route_search_at: Duration,
-    /// Whether any leader has routed its cells through another node, or has made it wait for one.
-    was_rerouted: bool,
+    /// The end of each holder's last period as a source of direct pulls.
+    direct_until: BTreeMap<NodeId, Duration>,
+    /// Makes different workers prefer different holders.
+    seed: u64,
+    /// Whether a relay has answered a pull, and when the pings that this causes are due.
+    has_relay: bool,
+    relayed_ping_at: Option<Duration>,
+    /// When a stream that stays idle next pings a holder.
+    idle_ping_at: Duration,
     checked_at: Duration,
     /// The moving average of the time by which the periodic check is late.
     timer_delay: Duration,
@@ -147,6 +146,7 @@ impl Worker {
         seed: u64,
     ) -> Self {
         Self {
+            watch: AvailabilityWatch::new(layout.version().id, started_at),
             coverage: Coverage::new(layout),
             stream: None,
             held_bytes: 0,
@@ -163,14 +163,17 @@ impl Worker {
             download_limit,
             next_pull_at: now,
             may_pull: false,
-            availability: Availability::new(now, started_at, seed),
+            leader: LeaderView::new(now),
             report: Report::default(),
             reporter: Reporter::new(now),
             download_reporter: DownloadReporter::new(now),
             upload_load: UploadLoad::default(),
             is_acknowledged: false,
-            route_search_at: now,
-            was_rerouted: false,
+            direct_until: BTreeMap::new(),
+            seed,
+            has_relay: false,
+            relayed_ping_at: Some(started_at + RELAYED_PING_DELAY),
+            idle_ping_at: now,
             checked_at: now,
             timer_delay: Duration::ZERO,
             progress_at: started_at,
@@ -193,13 +196,16 @@ impl Worker {
             }
         }
         for (node, positions) in holdings {
-            self.availability
-                .add_holdings(self.checked_at, node, &positions);
+            self.watch.add_holdings(node, &positions);
         }
         for (node, address) in addresses {
-            self.availability.set_address(node, address);
+            self.watch.set_address(node, address);
         }
-        self.availability.handle_refresh();
+        let verdict = self.watch.get_verdict();
+        self.leader.handle_refresh(&verdict.unsupported);
+        if self.report.state == ReportState::Confirmed && !verdict.is_lost {
+            self.report.state = ReportState::Pending;
+        }
     }
 
     /// Declares leaves from an earlier run. Each is neither pulled nor reported until it is passed
@@ -227,12 +233,8 @@ impl Worker {
 
     /// A leader has acknowledged the request on a new session.
     pub fn handle_attached(&mut self) {
-        let is_first = !std::mem::replace(&mut self.is_acknowledged, true);
-        self.availability.handle_attached(self.checked_at, is_first);
-        self.route_search_at = self.checked_at;
-        if self.was_rerouted {
-            self.wait_for_route(self.checked_at, REROUTING_TIMEOUT);
-        }
+        self.is_acknowledged = true;
+        self.leader.handle_attached(self.checked_at);
         self.reporter.set_attached(true);
         self.download_reporter.handle_attached();
     }
@@ -240,7 +242,7 @@ impl Worker {
     /// No leader has answered this run, but one has acknowledged the request in an earlier run.
     pub fn handle_earlier_acknowledgement(&mut self) {
         self.is_acknowledged = true;
-        self.availability.handle_missing_leader();
+        self.leader.planned_at = self.watch.get_start_time();
     }
 
     /// The session has ended. Assignments in progress continue.
@@ -252,19 +254,12 @@ impl Worker {
         match command {
             WorkerCommand::LostCells(cells) => {
                 let lost = self.coverage.positions.expand_cells(&cells);
-                self.availability.handle_lost_cells(now, lost);
-                if self.was_rerouted && self.availability.has_detached_holder(now) {
-                    // An attached holder that has lost a file looks the same, so this wait is short.
-                    self.wait_for_route(now, PROBE_INTERVAL);
-                }
+                self.leader.handle_lost_cells(now, lost);
             }
-            WorkerCommand::Unrelayed => {}
-            WorkerCommand::Rerouting => self.wait_for_route(now, REROUTING_TIMEOUT),
-            WorkerCommand::RelayBusy => {
-                self.route_search_at = now;
-                self.wait_for_route(now, REROUTING_TIMEOUT);
-            }
-            WorkerCommand::RoutesChecked(nodes) => self.availability.handle_checked_routes(nodes),
+            WorkerCommand::RelayBusy => self.leader.relay_busy_at = Some(now),
+            WorkerCommand::Unrelayed
+            | WorkerCommand::Rerouting
+            | WorkerCommand::RoutesChecked(_) => {}
             WorkerCommand::Assign {
                 assignments,
                 revocations,
@@ -283,7 +278,7 @@ impl Worker {
                         continue;
                     }
                     if let Some(node) = message.source.node {
-                        self.availability.set_address(node, message.source.address);
+                        self.watch.set_address(node, message.source.address);
                     }
                     self.last_assignment = self.last_assignment.max(Some(message.id));
                     self.add_assignment(ActiveAssignment::from_leader(message, &self.coverage));
@@ -312,7 +307,6 @@ impl Worker {
     /// Returns the next action that is due at `now`.
     pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
         if self.actions.is_empty() {
-            self.check_sources(now);
             if self.may_pull && now >= self.next_pull_at {
                 self.issue_pulls(now);
                 self.end_assignments();
@@ -346,14 +340,6 @@ impl Worker {
             // A response that is being stored may have reported bytes.
             (self.report.state == ReportState::Confirmed && is_blocked() && !self.is_storing())
                 .then_some(Completion::Unavailable)
-        }
-    }
-
-    /// Postpones the confirmation of a report, until `timeout` has passed without a byte.
-    fn wait_for_route(&mut self, now: Duration, timeout: Duration) {
-        self.was_rerouted = true;
-        if self.checked_at < self.progress_at.max(self.route_search_at) + timeout {
-            self.availability.handle_rerouting(now);
         }
     }
 

@@ -12,6 +12,8 @@ use cep_layout::{
 };
 use cep_messages::pull::{Absence, Absences};
 
+use crate::monitor::{LeafMap, collect_test_blocks};
+
 /// A set of positions with logarithmic updates.
 pub(super) type PositionSet = rangemap::RangeSet<u64>;
 
@@ -94,28 +96,6 @@ impl Positions {
         leaves
             .iter()
             .filter_map(move |run| Some(segment?.to_positions(&run)))
-    }
-
-    /// Returns the positions of those `absences` that concern selected leaves.
-    pub fn locate_absences(&self, absences: &Absences) -> BTreeMap<Absence, RangeSet> {
-        let mut located: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (&reason, ids) in &absences.segments {
-            let records = self.layout.segments().iter();
-            let absent = records.filter(|record| ids.contains(record.id.into()));
-            let ranges = absent.map(|record| self.locate(record).get_range());
-            located.entry(reason).or_default().extend(ranges);
-        }
-        for (id, reason, leaves) in &absences.leaves {
-            if let Some(segment) = self.get_segment(*id) {
-                let ranges = self.locate_leaves(*id, leaves);
-                let selected = ranges.filter(|range| self.has_selected_leaf(segment, range));
-                located.entry(*reason).or_default().extend(selected);
-            }
-        }
-        let located = located.into_iter();
-        located
-            .map(|(reason, ranges)| (reason, ranges.into_iter().collect()))
-            .collect()
     }
 
     /// Returns the request's segments that overlap `positions`, each with its part of them.
@@ -219,5 +199,52 @@ impl Positions {
             .iter()
             .filter(|range| leaves.overlaps(range));
         ranges.map(|range| positions.to_positions(range)).collect()
+    }
+}
+
+impl LeafMap for Positions {
+    /// Each absent run with a selected leaf includes the unselected leaves around it.
+    fn locate_absences(&self, absences: &Absences) -> BTreeMap<Absence, RangeSet> {
+        let mut located: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (&reason, ids) in &absences.segments {
+            let records = self.layout.segments().iter();
+            let absent = records.filter(|record| ids.contains(record.id.into()));
+            let ranges = absent.map(|record| self.locate(record).get_range());
+            located.entry(reason).or_default().extend(ranges);
+        }
+        for (id, reason, leaves) in &absences.leaves {
+            let Some(segment) = self.get_segment(*id) else {
+                continue;
+            };
+            let find_next = |leaf| {
+                self.layout
+                    .find_selected_leaf(*id, leaf)
+                    .unwrap_or(u64::MAX)
+            };
+            let selected = leaves.iter().filter(|run| find_next(run.start) < run.end);
+            located
+                .entry(*reason)
+                .or_default()
+                .extend(selected.map(|run| {
+                    let previous = self.layout.find_previous_selected_leaf(*id, run.start);
+                    segment.to_positions(&(previous.map_or(0, |leaf| leaf + 1)..find_next(run.end)))
+                }));
+        }
+        let located = located.into_iter();
+        located
+            .map(|(reason, ranges)| (reason, ranges.into_iter().collect()))
+            .collect()
+    }
+
+    fn select_test_blocks(&self, positions: &RangeSet) -> Vec<(SegmentRecord, RangeSet)> {
+        let parts = positions.iter().flat_map(|range| self.split(range));
+        let leaves = parts.flat_map(|(segment, range)| {
+            let (id, bounds) = (segment.record.id, segment.to_leaves(&range));
+            let find_next = move |leaf| self.layout.find_selected_leaf(id, leaf);
+            std::iter::successors(find_next(bounds.start), move |leaf| find_next(leaf + 1))
+                .take_while(move |&leaf| leaf < bounds.end)
+                .map(move |leaf| (segment.record, leaf))
+        });
+        collect_test_blocks(leaves)
     }
 }

@@ -8,18 +8,14 @@ use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, NodeId, PeerId};
 use cep_messages::dispatch::Rank;
-use cep_messages::pull::MAX_PULL_BLOCK_COUNT;
 
 use super::assignment::AssignmentKey;
-use super::availability::TEST_PRIORITY;
 use super::sources::SourceState;
 use super::window::{PullLimits, get_queue_extension};
 use super::{Action, ClaimedBlock, Worker};
 
 /// The limit of the outstanding pulls of one source.
 const MAX_SOURCE_PULL_COUNT: usize = 32;
-/// The limit for samples, which ignore the windows: those may be full of pulls for blocked files.
-const MAX_SAMPLED_SOURCE_PULL_COUNT: usize = MAX_SOURCE_PULL_COUNT + 4;
 /// The unused time that a download limit carries over.
 const LIMIT_BURST: Duration = Duration::from_millis(20);
 
@@ -29,7 +25,8 @@ pub struct PlannedPull {
     pub id: u64,
     pub address: SocketAddr,
     pub source: Option<PeerId>,
-    pub is_from_holder: bool,
+    /// Set if the source is a holder's own files.
+    pub node: Option<NodeId>,
     pub rank: Option<Rank>,
     pub priority: u8,
     pub blocks: Vec<ClaimedBlock>,
@@ -82,39 +79,6 @@ impl Worker {
                     + self.get_limited_duration(byte_count);
             }
         }
-    }
-
-    /// Issues the next pull for the queued samples of the holder `node` at `address`, if possible.
-    pub(super) fn issue_samples(
-        &mut self,
-        now: Duration,
-        node: NodeId,
-        address: SocketAddr,
-    ) -> Option<()> {
-        if !self.sources.can_open(address)
-            || self.has_late_pull(address, true)
-            || self.open_source(now, address).pull_count >= MAX_SAMPLED_SOURCE_PULL_COUNT
-        {
-            return None;
-        }
-        let pending = self.availability.get_unsampled(node)?;
-        let blocks = self.coverage.take_samples(pending, MAX_PULL_BLOCK_COUNT);
-        if blocks.is_empty() {
-            return None;
-        }
-        self.start_pull(OutstandingPull {
-            address,
-            node: Some(node),
-            // No assignment has the sequence number 0.
-            assignment: (TEST_PRIORITY, 0),
-            source_index: 0,
-            blocks,
-            byte_count: 0,
-            sent_at: now,
-            is_deferred: false,
-            is_cancelled: false,
-            is_accepted: false,
-        })
     }
 
     /// Returns the time that the windows cover beyond a round trip and the basic queue target. A
@@ -209,12 +173,8 @@ impl Worker {
     }
 
     /// Returns the state of the source at `address`, for which it may close another connection.
-    pub(super) fn open_source(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
+    fn open_source(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
         if let Some(evicted) = self.sources.select_evicted(address) {
-            if self.has_late_pull(evicted, true) {
-                self.actions
-                    .extend(self.availability.take_eviction_test(now, evicted));
-            }
             self.drop_pulls(evicted);
             self.sources.remove(evicted);
             self.actions.push_back(Action::Disconnect(evicted));
@@ -225,7 +185,6 @@ impl Worker {
     /// Adds `pull` to every record, and queues it for the driver.
     fn start_pull(&mut self, pull: OutstandingPull) -> Option<()> {
         let source = self.sources.get_mut(pull.address)?;
-        source.is_holder |= pull.node.is_some();
         source.pull_count += 1;
         source.outstanding_bytes += pull.byte_count;
         let (mut peer, mut rank) = (None, None);
@@ -237,18 +196,14 @@ impl Worker {
             );
         }
         self.pull_count += 1;
-        let is_test = pull
-            .node
-            .is_some_and(|node| self.availability.has_failed_pull(node));
         self.actions.push_back(Action::Pull(PlannedPull {
             id: self.pull_count,
             address: pull.address,
             source: peer,
-            is_from_holder: pull.node.is_some(),
+            node: pull.node,
             rank,
             // A fallback's pulls are small, and complete cells that children wait for.
             priority: match pull.source_index {
-                _ if is_test => TEST_PRIORITY,
                 0 => pull.assignment.0,
                 _ => 0,
             },

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::PROBE_INTERVAL;
 use super::window::DeliveryWindow;
 
+/// The longest time between two probes of a silent source.
+const PROBE_INTERVAL: Duration = crate::monitor::SUSPICION_TIMEOUT;
 /// The limit of the connections to sources.
 const MAX_SOURCE_COUNT: usize = 64;
 /// A source that owes a response is slow after this many mean round trips of silence, within these
@@ -33,8 +34,7 @@ pub(super) struct SourceState {
     pub late_pull_count: usize,
     /// The bytes of all outstanding pulls, deferred ones included.
     pub outstanding_bytes: u64,
-    pub is_holder: bool,
-    /// The probes and requests for holdings that it has not answered.
+    /// The probes that it has not answered.
     probe_count: u32,
     probed_at: Duration,
     /// The first probe since the last reply, and the time from the previous such probe to that reply.
@@ -51,7 +51,7 @@ pub(super) struct SourceState {
 
 impl SourceState {
     /// Returns whether a probe may be sent, and if so counts it.
-    pub fn take_probe(&mut self, now: Duration) -> bool {
+    fn take_probe(&mut self, now: Duration) -> bool {
         let is_allowed =
             self.probe_count < MAX_PROBE_COUNT || now >= self.probed_at + PROBE_INTERVAL;
         if is_allowed {
@@ -104,17 +104,6 @@ impl Sources {
         self.states.len() < MAX_SOURCE_COUNT
             || self.states.contains_key(&address)
             || self.find_evictable().is_some()
-    }
-
-    /// Returns whether a query of `address` closes no connection that recently got a request.
-    pub fn can_query(&self, now: Duration, address: SocketAddr) -> bool {
-        let evicted = self
-            .select_evicted(address)
-            .map(|evicted| &self.states[&evicted]);
-        self.can_open(address)
-            && evicted.is_none_or(|state| {
-                state.is_idle() && state.probe_count == 0 || now >= state.heard_at + PROBE_INTERVAL
-            })
     }
 
     /// Returns the source that must be removed before `address` is opened, if any.

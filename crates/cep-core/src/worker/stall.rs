@@ -40,22 +40,25 @@ impl Worker {
 
     /// Returns the cause of the current [`Worker::get_idle_time`].
     pub fn describe_stall(&self) -> Stall {
-        let (availability, missing) = (&self.availability, self.coverage.get_missing());
+        let (unsupported, missing) = (
+            &self.watch.get_verdict().unsupported,
+            self.coverage.get_missing(),
+        );
         let pulls = || self.pulls.values().chain(self.late_pulls.values());
         if missing.is_empty() || self.is_storing() {
             let (reason, nodes) = (StallReason::SlowOutput, Vec::new());
             return Stall { reason, nodes };
         }
-        let (reason, positions) = if !availability.get_unsupported().is_empty() {
-            (StallReason::NoSource, availability.get_unsupported())
+        let (reason, positions) = if !unsupported.is_empty() {
+            (StallReason::NoSource, unsupported)
         } else if pulls().next().is_some() {
             (StallReason::SlowSource, &missing)
-        } else if availability.has_leader(self.checked_at) {
+        } else if self.leader.has_leader(self.checked_at) {
             (StallReason::Queued, &missing)
         } else {
             (StallReason::NoLeader, &missing)
         };
-        let mut nodes: Vec<_> = availability.iter_holders(positions).collect();
+        let mut nodes: Vec<_> = self.watch.iter_holders(positions).collect();
         let is_slow = |node: &NodeId| pulls().any(|pull| pull.node == Some(*node));
         if reason == StallReason::SlowSource && nodes.iter().any(is_slow) {
             nodes.retain(is_slow);

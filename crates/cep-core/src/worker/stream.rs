@@ -17,8 +17,8 @@ use cep_layout::{FileId, GROUP_BYTES, LEAF_BYTES, RangeSet, RequestLayout};
 use cep_messages::dispatch::StreamWindow;
 
 use super::Worker;
-use super::availability::PROBE_TIMEOUT;
 use super::coverage::Coverage;
+use crate::monitor::QUERY_INTERVAL;
 
 /// The smallest window.
 pub const MIN_WINDOW_BYTES: u64 = 16 * GROUP_BYTES;
@@ -187,12 +187,7 @@ impl Worker {
     /// Returns whether the consumer is waiting for a reported byte. It first waits for relays, which
     /// the leader assigns only once the window has reached their cells.
     pub(super) fn is_waiting_for_report(&self, stream: &Stream) -> bool {
-        // A route also starts only then, and gets as much time as after a new partition.
-        let delay = match self.availability.needs_route(self.checked_at) {
-            true => super::UNAVAILABLE_THRESHOLD,
-            false => PROBE_TIMEOUT,
-        };
-        self.checked_at >= stream.consumed_at + delay
+        self.checked_at >= stream.consumed_at + QUERY_INTERVAL
             && !self.has_readable_bytes()
             && find_first_missing(&self.coverage)
                 .is_some_and(|byte| self.report.contains(byte.position))

@@ -4,7 +4,20 @@ use std::time::Duration;
 
 use cep_layout::{Extent, FileId, LEAF_BYTES, NodeId, RangeSet};
 
-use super::{Action, ReportState, UnavailableReason, Worker};
+use super::{Action, Worker};
+use crate::monitor::{CHECK_INTERVAL, QUERY_INTERVAL, UnavailableReason};
+
+/// What a report of unavailable ranges means for its request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReportState {
+    /// There is no report, or relays are delivering reported bytes, or a scheduler is about to answer.
+    #[default]
+    Pending,
+    /// A holder may still have the bytes, or no leader has said whether there are further holders.
+    Unconfirmed,
+    /// Each holder has lost its lease or says that it lacks the bytes, and the leader knows no other.
+    Confirmed,
+}
 
 /// Selected bytes of one segment without a reachable, intact source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,9 +33,9 @@ pub struct UnavailableExtent {
 #[derive(Default)]
 pub(super) struct Report {
     groups: Vec<(UnavailableReason, RangeSet)>,
-    /// The positions of `groups`, by the time since which they have been reported, in ascending order.
-    additions: Vec<(Duration, RangeSet)>,
     pub state: ReportState,
+    /// Whether the last announcement has called it confirmed.
+    was_confirmed: bool,
     /// Whether it has every missing selected byte.
     pub is_exhaustive: bool,
 }
@@ -58,7 +71,7 @@ impl Worker {
                     file: segment.record.file,
                     bytes: Extent::from_extents(clipped).expect("their bounds are disjoint"),
                     reason: *reason,
-                    holders: self.availability.iter_holders(&range).collect(),
+                    holders: self.watch.iter_holders(&range).collect(),
                 });
             }
         }
@@ -73,35 +86,38 @@ impl Worker {
 
     /// Returns the time for which every range of the current report has been reported, if there is one.
     pub fn get_report_age(&self) -> Option<Duration> {
-        Some(self.checked_at - self.report.additions.last()?.0)
+        (!self.report.groups.is_empty()).then(|| self.watch.get_verdict().report_age)
     }
 
-    pub(super) fn update_report(&mut self, now: Duration) {
-        let mut groups = self.availability.find_unavailable(now, &self.coverage);
+    pub(super) fn update_report(&mut self, now: Duration, missing: &RangeSet) {
+        let verdict = self.watch.get_verdict();
+        let mut groups = verdict.reported.clone();
         groups.retain(|(_, positions)| self.has_selected_leaf(positions));
-        if groups != self.report.groups {
+        let reported: RangeSet = groups.iter().flat_map(|(_, positions)| positions).collect();
+        let state = if groups.is_empty() || verdict.is_arriving || self.leader.has_busy_relay(now) {
+            ReportState::Pending
+        } else if verdict.is_lost && self.leader.has_named_holders(now, &reported) {
+            ReportState::Confirmed
+        } else if self.leader.has_leader(now)
+            && (verdict.is_lost || verdict.report_age < QUERY_INTERVAL + 3 * CHECK_INTERVAL)
+        {
+            // A lease expires when its holder is reported, and only the next query shows that.
+            ReportState::Pending
+        } else {
+            ReportState::Unconfirmed
+        };
+        let is_confirmed = state == ReportState::Confirmed;
+        if groups != self.report.groups || is_confirmed != self.report.was_confirmed {
             self.actions.push_back(Action::AnnounceUnavailable);
         }
-        let mut additions = std::mem::take(&mut self.report).additions;
-        if !groups.is_empty() {
-            let reported: RangeSet = groups.iter().flat_map(|(_, positions)| positions).collect();
-            let earlier: RangeSet = additions
-                .iter()
-                .flat_map(|(_, positions)| positions)
-                .collect();
-            additions.push((now, reported.subtract(&earlier)));
-            additions.retain_mut(|(_, positions)| {
-                *positions = positions.intersect(&reported);
-                !positions.is_empty()
-            });
-            let rest = self.coverage.get_missing().subtract(&reported);
-            self.report = Report {
-                groups,
-                additions,
-                state: self.availability.get_report_state(now, &self.coverage),
-                is_exhaustive: !self.coverage.is_verifying() && !self.has_selected_leaf(&rest),
-            };
-        }
+        self.report = Report {
+            is_exhaustive: !groups.is_empty()
+                && !self.coverage.is_verifying()
+                && !self.has_selected_leaf(&missing.subtract(&reported)),
+            groups,
+            state,
+            was_confirmed: is_confirmed,
+        };
     }
 
     fn has_selected_leaf(&self, set: &RangeSet) -> bool {

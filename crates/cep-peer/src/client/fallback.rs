@@ -85,7 +85,6 @@ impl ClientState {
     ) -> ReadResults {
         let prior_wait = PriorWait {
             started_at: Instant::now() - waited,
-            failed_holders: self.holders.list_failed(),
         };
         let reads = Vec::from_iter(pending.iter().map(|pending| pending.read.clone()));
         let (sender, unrelayed) = oneshot::channel();

@@ -89,15 +89,6 @@ impl HolderPool {
         ordered
     }
 
-    /// Returns the holders that have failed during the direct pulls that have just ended.
-    pub fn list_failed(&self) -> Vec<SocketAddr> {
-        let holders = self.holders.lock();
-        let failed = holders.iter().filter(|(_, holder)| {
-            holder.get_recent_refusal(MAX_FAILURE_DURATION) == Some(Refusal::Failed)
-        });
-        failed.map(|(&address, _)| address).collect()
-    }
-
     /// Returns the unverified payload of `block` from the holder at `address`.
     pub async fn pull_block(
         &self,

@@ -8,7 +8,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use cep_core::worker::{PROBE_INTERVAL, UnavailableExtent, UnavailableReason};
+use cep_core::monitor::{SUSPICION_TIMEOUT, UnavailableReason};
+use cep_core::worker::UnavailableExtent;
 use cep_layout::{RequestLayout, VersionName};
 use cep_messages::pull::ProbeReply;
 use cep_transport::send_ping;
@@ -24,7 +25,7 @@ use super::{ClientError, ClientState};
 use crate::UnavailableRanges;
 
 /// How long a confirmed loss is remembered. Reads that it fails do not prolong that.
-pub(super) const LOSS_LIFETIME: Duration = PROBE_INTERVAL;
+pub(super) const LOSS_LIFETIME: Duration = SUSPICION_TIMEOUT;
 /// The limit of the remembered reads.
 const MAX_LOSS_COUNT: usize = 1024;
 /// How long a read waits for a holder that may have returned since its last failed pull.

@@ -157,7 +157,6 @@ impl ClientState {
         let (pending, decided) = self.locate_reads(&version, reads).await?;
         let prior_wait = PriorWait {
             started_at: Instant::now() - started_at.elapsed().min(MAX_LOOKUP_WAIT),
-            failed_holders: self.holders.list_failed(),
         };
         if sender.send(decided).await.is_err() || pending.is_empty() {
             return Ok(());

@@ -11,7 +11,6 @@ use bytes::Bytes;
 use cep_core::worker::{Completion, PathError, PlannedPull};
 use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{BlockRequest, FromSource, Pull, ToSource};
-use cep_proof::Anchors;
 use cep_transport::{Connection, FrameReader, FrameWriter};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -57,8 +56,6 @@ impl SourceError {
 /// A pull that awaits its response.
 pub(super) struct SentPull {
     pub pull: Pull,
-    pub is_from_holder: bool,
-    pub is_stored: bool,
 }
 
 const TAKEN_ONCE: &str = "the connection is taken only after the exchange";
@@ -154,7 +151,13 @@ async fn run_connection(
             Some(result) = store_tasks.join_next() => result.unwrap_or(Err(SourceError::Stopped))?,
             frame = read_frame_or_part(reader, reported_at + ACTIVITY_INTERVAL) => {
                 reported_at = Instant::now();
-                let Some((message, payload)) = frame? else {
+                let frame = frame?;
+                let ended_id = match &frame {
+                    Some((FromSource::Blocks { id, .. }, _)) => Some(*id),
+                    _ => None,
+                };
+                receiver.update_state(|state, now| state.monitoring.handle_reply(now, address, ended_id));
+                let Some((message, payload)) = frame else {
                     receiver.update(|worker, now| worker.handle_activity(now, address));
                     continue;
                 };
@@ -182,10 +185,6 @@ fn queue_request(
         SourceRequest::Probe => writer.queue(&ToSource::Probe),
         SourceRequest::Cancel(id) if !sent_pulls.contains_key(&id) => Ok(()),
         SourceRequest::Cancel(id) => writer.queue(&ToSource::Cancel { id }),
-        SourceRequest::ListHoldings => writer.queue(&ToSource::ListHoldings {
-            node: None,
-            version: receiver.version,
-        }),
         SourceRequest::Pull(planned) => {
             let sent = prepare_pull(receiver, planned);
             writer.queue(&ToSource::Pull(sent.pull.clone()))?;
@@ -215,19 +214,14 @@ fn read_frame_or_part(
 
 fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
     // A cache passes the read-ahead on to the holder of the leaves that it lacks.
-    let may_need_disk = planned.is_from_holder || planned.source.is_some_and(is_cache_peer);
+    let may_need_disk = planned.node.is_some() || planned.source.is_some_and(is_cache_peer);
     let last_block = planned.blocks.last().filter(|_| may_need_disk);
     let read_ahead = last_block.map_or(0..0, |block| {
         let selected = receiver.store.layout().get_selected_extent(block.segment);
         select_read_ahead(selected, &block.leaves)
     });
-    let is_stored = planned.blocks.iter().all(|block| block.is_stored);
     let blocks = planned.blocks.into_iter().map(|block| BlockRequest {
-        // A stream does not wait for a test, and may discard its neighbors before the response.
-        anchors: match is_stored {
-            true => receiver.store.select_anchors(block.segment, &block.leaves),
-            false => Anchors::root(),
-        },
+        anchors: receiver.store.select_anchors(block.segment, &block.leaves),
         segment: block.segment,
         leaves: block.leaves,
     });
@@ -240,15 +234,11 @@ fn prepare_pull(receiver: &Receiver, planned: PlannedPull) -> SentPull {
         is_optional: false,
         is_referable: false,
         is_test: false,
-        node: None,
+        node: planned.node,
         blocks: blocks.collect(),
         read_ahead,
     };
-    SentPull {
-        pull,
-        is_from_holder: planned.is_from_holder,
-        is_stored,
-    }
+    SentPull { pull }
 }
 
 /// Applies a notice from the source, or returns the response that has to be stored.
@@ -278,10 +268,8 @@ fn handle_message(
         FromSource::ProbeReply(_) => {
             receiver.update(|worker, now| worker.handle_probe_reply(now, address));
         }
-        FromSource::Absences(absences) => {
-            receiver.update(|worker, now| worker.handle_absences(now, address, &absences));
-        }
-        FromSource::Deferred { .. }
+        FromSource::Absences(_)
+        | FromSource::Deferred { .. }
         | FromSource::Busy { .. }
         | FromSource::Referred { .. }
         | FromSource::WrongNode { .. } => {

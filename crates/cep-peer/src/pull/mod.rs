@@ -4,6 +4,7 @@
 //! response leads to the next pull without a detour through another task.
 
 mod connection;
+mod monitoring;
 mod pings;
 mod response;
 mod storing;
@@ -29,7 +30,7 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use pings::Pings;
+use monitoring::Monitoring;
 pub(crate) use response::split_response;
 
 /// One TLS connection carries what one core can encrypt or decrypt, so bulk pulls alternate between
@@ -57,7 +58,6 @@ enum SourceRequest {
     Pull(PlannedPull),
     Cancel(u64),
     Probe,
-    ListHoldings,
 }
 
 impl SourceRequest {
@@ -87,7 +87,7 @@ struct ConnectionHandle {
 struct ReceiverState {
     worker: Worker,
     sources: FxHashMap<SocketAddr, SourceHandle>,
-    pings: Pings,
+    monitoring: Monitoring,
     /// The time until which the owner sleeps.
     timeout: Duration,
     has_completion: bool,
@@ -158,7 +158,7 @@ impl Receiver {
                 download_limit,
                 rand::random(),
             ),
-            pings: Pings::default(),
+            monitoring: Monitoring::default(),
             sources: FxHashMap::default(),
             timeout: Duration::ZERO,
             has_completion: false,
@@ -216,7 +216,7 @@ impl Receiver {
         let mut state = self.state.lock();
         state.is_stopped = true;
         state.sources.clear();
-        state.pings = Pings::default();
+        state.monitoring = Monitoring::default();
     }
 
     /// Returns whether the response to pull `id` may be stored.
@@ -228,9 +228,24 @@ impl Receiver {
         let mut state = self.state.lock();
         let (now, revision) = (self.origin.elapsed(), state.worker.get_relay_revision());
         function(&mut state, now);
+        let ReceiverState {
+            worker,
+            monitoring,
+            is_stopped,
+            ..
+        } = &mut *state;
+        worker.check_holders(now, &mut monitoring.monitor);
+        if !*is_stopped {
+            monitoring.execute_actions(self);
+        }
         while let Some(action) = state.worker.poll_action(now) {
             match action {
                 Action::Pull(pull) => {
+                    if let Some(node) = pull.node {
+                        state
+                            .monitoring
+                            .handle_pull(now, pull.address, pull.id, node);
+                    }
                     self.send_request(&mut state, pull.address, SourceRequest::Pull(pull));
                 }
                 Action::Cancel(address, id) => {
@@ -242,13 +257,10 @@ impl Receiver {
                 Action::Probe(address) => {
                     self.send_request(&mut state, address, SourceRequest::Probe);
                 }
-                Action::ListHoldings(address) => {
-                    self.send_request(&mut state, address, SourceRequest::ListHoldings);
+                Action::Disconnect(address) => {
+                    state.sources.remove(&address);
+                    state.monitoring.handle_closure(now, address, None);
                 }
-                Action::Ping(_) if state.is_stopped => {}
-                Action::Ping(address) => state.pings.start_ping(self, address),
-                Action::QueryLiveness(query) => self.emit(ReceiverEvent::QueryLiveness(query)),
-                Action::Disconnect(address) => drop(state.sources.remove(&address)),
                 Action::Report(report) => self.emit(ReceiverEvent::Report(report)),
                 Action::RefreshHolders => self.emit(ReceiverEvent::RefreshHolders),
                 Action::AnnounceUnavailable => self.emit(ReceiverEvent::AnnounceUnavailable),
@@ -328,7 +340,10 @@ impl Receiver {
                 state.sources.remove(&address);
                 state
                     .worker
-                    .handle_source_failure(now, address, error.classify());
+                    .handle_source_failure(address, error.classify());
+                state
+                    .monitoring
+                    .handle_closure(now, address, Some(error.classify()));
             }
         });
     }

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use cep_core::worker::PathError;
-use cep_messages::pull::ProbeReply;
+use cep_layout::NodeId;
 use cep_transport::send_ping;
 use rustix::io::Errno;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,7 +23,7 @@ pub(super) struct Pings(VecDeque<(SocketAddr, AbortOnDropHandle<()>)>);
 impl Pings {
     /// Keeps the earlier pings of `address`, apart from those between the oldest and this one: a
     /// slow holder answers the oldest first, and a path that has returned carries the newest.
-    pub fn start_ping(&mut self, receiver: &Arc<Receiver>, address: SocketAddr) {
+    pub fn start_ping(&mut self, receiver: &Arc<Receiver>, node: NodeId, address: SocketAddr) {
         let mut is_oldest = true;
         self.0.retain(|(other, task)| {
             !task.is_finished() && (*other != address || std::mem::take(&mut is_oldest))
@@ -31,38 +31,26 @@ impl Pings {
         if self.0.len() >= MAX_PING_COUNT {
             self.0.pop_front();
         }
-        let owner = receiver.clone();
+        let (owner, sent_at) = (receiver.clone(), receiver.origin.elapsed());
         let task = receiver.runtime.spawn(async move {
-            let located = owner.endpoint.locator().locate_node(None, address).await;
-            let result = send_ping(located)
-                .await
-                .map(|reply| discard_foreign_delivery(reply, located))
-                .map_err(|error| classify_error(&error));
-            owner.update(|worker, now| worker.handle_ping_result(now, address, result));
+            let located = owner
+                .endpoint
+                .locator()
+                .locate_node(Some(node), address)
+                .await;
+            let result = send_ping(located).await;
+            owner.update_monitor(|monitor, now| {
+                if result
+                    .as_ref()
+                    .is_err_and(|error| classify_error(error) == PathError::Timeout)
+                {
+                    monitor.handle_path_timeout(now, Some(node));
+                }
+                monitor.handle_ping_result(now, node, sent_at, result.ok());
+            });
         });
         self.0.push_back((address, AbortOnDropHandle::new(task)));
     }
-}
-
-/// Removes the delivery from the `reply` of `source` unless it went to this host's own address. Behind
-/// NAT it may have gone to another host, whose path differs.
-fn discard_foreign_delivery(mut reply: ProbeReply, source: SocketAddr) -> ProbeReply {
-    reply
-        .delivered_host
-        .take_if(|host| Some(host.to_canonical()) != find_local_ip(source));
-    reply
-}
-
-/// Returns the address from which the kernel connects to `target`. It sends no packet.
-fn find_local_ip(target: SocketAddr) -> Option<IpAddr> {
-    let socket = UdpSocket::bind(if target.is_ipv4() {
-        "0.0.0.0:0"
-    } else {
-        "[::]:0"
-    })
-    .ok()?;
-    socket.connect(target).ok()?;
-    Some(socket.local_addr().ok()?.ip().to_canonical())
 }
 
 /// Returns what `error` says about the path to a source.

@@ -121,6 +121,9 @@ impl Response {
             wire_bytes: self.payload.len() as u64,
             source_wait: self.source_wait,
         };
+        if let Some(node) = self.sent.pull.node {
+            receiver.record_outcomes(node, &delivery.outcomes);
+        }
         receiver.update(|worker, now| worker.handle_delivery(now, &delivery));
         Ok(())
     }
@@ -136,20 +139,13 @@ fn store_blocks(
     let blocks = split_response(&sent.pull.blocks, headers, payload)?;
     let mut selected_bytes = 0;
     for (index, block) in blocks.iter().enumerate() {
-        let store = &receiver.store;
-        let result = if sent.is_stored {
-            store.write_block(block.request, block.leaves, block.payload)
-        } else {
-            let result = store.verify_response(block.request, block.leaves, block.payload);
-            result.map(|()| 0).map_err(WriteError::Proof)
-        };
-        match result {
+        match (receiver.store).write_block(block.request, block.leaves, block.payload) {
             Ok(byte_count) => {
                 selected_bytes += byte_count;
                 receiver
                     .received_bytes
                     .fetch_add(byte_count, Ordering::Relaxed);
-                if !sent.is_from_holder {
+                if sent.pull.node.is_none() {
                     receiver
                         .relayed_bytes
                         .fetch_add(byte_count, Ordering::Relaxed);
@@ -161,14 +157,14 @@ fn store_blocks(
                     block.request.segment
                 );
                 receiver.emit(ReceiverEvent::ChecksumFailure);
+                if let Some(node) = sent.pull.node {
+                    receiver.update_monitor(|monitor, now| monitor.handle_error(now, node));
+                }
                 // The pull fails as a whole, but its earlier blocks must not be pulled again.
                 receiver.update(|worker, _| {
-                    blocks[..index]
-                        .iter()
-                        .filter(|_| sent.is_stored)
-                        .for_each(|block| {
-                            worker.handle_verified(block.request.segment, block.leaves, 0);
-                        });
+                    blocks[..index].iter().for_each(|block| {
+                        worker.handle_verified(block.request.segment, block.leaves, 0);
+                    });
                 });
                 let (version, source, block) =
                     (sent.pull.version, sent.pull.source, block.request.clone());

@@ -87,7 +87,7 @@ impl Attachment {
                 Some(event) = self.events.recv() => self.handle_receiver_event(event),
                 event = self.session.next_event() => self.handle_session_event(event),
                 Some(reply) = self.liveness.replies.recv() => {
-                    self.receiver.update(|worker, now| worker.handle_liveness(now, &reply));
+                    self.receiver.update_monitor(|monitor, now| monitor.handle_liveness(now, &reply));
                     None
                 }
                 Some(records) = self.refresh.join_next() => {

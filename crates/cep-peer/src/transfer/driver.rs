@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::worker::{Completion, PROBE_INTERVAL, ReportState, StallReason, Worker};
+use cep_core::monitor::SUSPICION_TIMEOUT;
+use cep_core::worker::{Completion, ReportState, StallReason, Worker};
 use cep_layout::{RangeSet, RequestLayout};
 use cep_messages::session::Outcome;
 use cep_server::RelayOrigin;
@@ -42,8 +43,8 @@ const MAX_REPAIR_COUNT: usize = 3;
 
 /// The result of a step on a blocking thread.
 enum DiskResult {
-    RequestSynced,
-    HoldersSaved,
+    /// The request, or its holders.
+    RequestSaved,
     Synced {
         durable_bytes: u64,
     },
@@ -56,6 +57,20 @@ enum DiskResult {
 /// The results of the running disk tasks, and of the step that has followed them.
 type LastStepResult<T> = Result<(Vec<DiskResult>, T), Error>;
 
+/// How far the request is from being durable on the schedulers and here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RegistrationState {
+    /// No leader has answered this run. One has acknowledged an earlier run if it `is_rerun`.
+    Waiting {
+        is_rerun: bool,
+    },
+    /// A rerun goes on although the leader has refused it, so the schedulers lack the request.
+    Refused,
+    /// A leader has committed the request, in this run or an earlier one. Its state here is being saved.
+    Committed,
+    Acknowledged,
+}
+
 struct Driver {
     attachment: Attachment,
     layout: Arc<RequestLayout>,
@@ -65,16 +80,13 @@ struct Driver {
     disk_tasks: JoinSet<Result<DiskResult, Error>>,
     destination: Destination,
     is_syncing: bool,
-    is_request_synced: bool,
-    is_registered: bool,
-    /// Whether the holders have changed since the last save began, one is running, and one has ended.
+    registration: RegistrationState,
+    /// Whether a disk task is making the request or its holders durable.
+    is_saving_request: bool,
+    /// Whether the holders have changed since their last save began.
     has_unsaved_holders: bool,
-    is_saving_holders: bool,
-    has_saved_holders: bool,
     /// Dropped when nothing more will arrive.
     stream_sender: Option<StreamSender>,
-    /// Whether a leader has acknowledged the request in an earlier run.
-    was_acknowledged: bool,
     /// The running time since the start of the request, which each tick reads.
     stopwatch: Stopwatch,
     /// The part of the time of `stopwatch` in which a leader was answering.
@@ -146,13 +158,12 @@ pub(super) async fn run_transfer(
                     disk_tasks: JoinSet::new(),
                     destination: request.destination,
                     is_syncing: false,
-                    is_request_synced: false,
-                    is_registered: false,
+                    registration: RegistrationState::Waiting {
+                        is_rerun: started.was_acknowledged,
+                    },
+                    is_saving_request: false,
                     has_unsaved_holders: true,
-                    is_saving_holders: false,
-                    has_saved_holders: false,
                     stream_sender: Some(stream_sender),
-                    was_acknowledged: started.was_acknowledged,
                     stopwatch: Stopwatch::start_at(elapsed),
                     leader_time: Duration::ZERO,
                     is_output_blocked: false,
@@ -161,8 +172,8 @@ pub(super) async fn run_transfer(
                     has_announcement: false,
                     announced_at: None,
                 };
-                let deadline = if driver.was_acknowledged {
-                    PROBE_INTERVAL
+                let deadline = if started.was_acknowledged {
+                    SUSPICION_TIMEOUT
                 } else {
                     ACKNOWLEDGEMENT_TIMEOUT.max(elapsed + min_timeout)
                 };
@@ -204,7 +215,7 @@ impl Driver {
             None => Outcome::Complete,
             Some(ErrorKind::Unavailable) => Outcome::Unavailable,
             Some(ErrorKind::Other) => Outcome::Failed,
-            Some(ErrorKind::Retry) if !is_resumable && self.is_registered => match stop_reason {
+            Some(ErrorKind::Retry) if !is_resumable && self.is_registered() => match stop_reason {
                 Some(StopReason::Cancellation) => Outcome::Cancelled,
                 _ => Outcome::Failed,
             },
@@ -223,9 +234,9 @@ impl Driver {
     }
 
     async fn wait_for_registration(&mut self) {
-        while !self.is_registered {
+        while !self.is_registered() {
             match self.attachment.next_event().await {
-                AttachmentEvent::Attached(_) => self.is_registered = true,
+                AttachmentEvent::Attached(_) => self.registration = RegistrationState::Committed,
                 AttachmentEvent::Failed(_) => return,
                 _ => {}
             }
@@ -241,9 +252,9 @@ impl Driver {
         let mut timer = interval_at(Instant::now() + SYNC_INTERVAL, SYNC_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let store = self.store.clone();
-        self.disk_tasks.spawn_blocking(move || {
-            Ok(store.sync_request().map(|()| DiskResult::RequestSynced)?)
-        });
+        self.is_saving_request = true;
+        self.disk_tasks
+            .spawn_blocking(move || Ok(store.sync_request().map(|()| DiskResult::RequestSaved)?));
         if !self.store.get_unverified_leaves().is_empty() {
             self.start_verification();
         }
@@ -282,8 +293,10 @@ impl Driver {
 
     fn handle_event(&mut self, event: AttachmentEvent) -> Result<(), Error> {
         match event {
-            AttachmentEvent::Attached(_) if !self.is_registered => {
-                self.is_registered = true;
+            AttachmentEvent::Attached(_)
+                if self.registration != RegistrationState::Acknowledged =>
+            {
+                self.registration = RegistrationState::Committed;
                 self.save_holders();
             }
             AttachmentEvent::UnavailableChanged => {
@@ -300,44 +313,49 @@ impl Driver {
         Ok(())
     }
 
+    /// Returns whether a leader has committed the request, in this run or an earlier one.
+    fn is_registered(&self) -> bool {
+        !matches!(self.registration, RegistrationState::Waiting { .. })
+    }
+
     /// Returns whether the request ID is durable in the cluster and here, so that a rerun after any
     /// failure continues the same request.
     fn is_acknowledged(&self) -> bool {
-        self.has_saved_holders
+        !matches!(
+            self.registration,
+            RegistrationState::Waiting { .. } | RegistrationState::Committed
+        )
     }
 
     fn is_stream(&self) -> bool {
         matches!(self.destination, Destination::Stream(_))
     }
 
-    fn announce_acknowledgement(&mut self) {
-        if !std::mem::replace(&mut self.has_saved_holders, true) {
-            self.emit(TransferEvent::Acknowledged);
-            // Bytes of direct pulls wait until now: a request that gets no acknowledgement fails.
-            if let Some(sender) = &self.stream_sender {
-                sender.send_replace(Some(self.attachment.receiver.clone()));
-            }
-        }
-    }
-
     /// Starts to save changed holders once the request is durable. The acknowledgement follows that.
     fn save_holders(&mut self) {
-        let is_due = self.is_registered && self.is_request_synced && !self.is_saving_holders;
-        if !is_due || !std::mem::take(&mut self.has_unsaved_holders) {
+        if !self.is_registered() || self.is_saving_request {
             return;
         }
-        if !self.store.is_on_disk() {
-            return self.announce_acknowledgement();
+        if !std::mem::take(&mut self.has_unsaved_holders) || !self.store.is_on_disk() {
+            if self.registration == RegistrationState::Committed {
+                self.registration = RegistrationState::Acknowledged;
+                self.emit(TransferEvent::Acknowledged);
+                // Bytes of direct pulls wait until now: a request that gets no acknowledgement fails.
+                if let Some(sender) = &self.stream_sender {
+                    sender.send_replace(Some(self.attachment.receiver.clone()));
+                }
+            }
+            return;
         }
         let store = self.store.clone();
         let (holders, segments) = (
             self.attachment.holders.clone(),
             self.attachment.held_segments.clone(),
         );
-        self.is_saving_holders = true;
+        self.is_saving_request = true;
         self.disk_tasks.spawn_blocking(move || {
             holders.save(&store, &segments)?;
-            Ok(DiskResult::HoldersSaved)
+            Ok(DiskResult::RequestSaved)
         });
     }
 
@@ -345,12 +363,17 @@ impl Driver {
         let elapsed = self.stopwatch.read_elapsed();
         self.leader_time =
             elapsed.min(self.leader_time + self.attachment.session.take_leader_time());
-        if !self.is_registered && elapsed >= deadline {
-            if self.was_acknowledged {
+        if let RegistrationState::Waiting { is_rerun } = self.registration
+            && elapsed >= deadline
+        {
+            if is_rerun {
                 self.attachment
                     .receiver
                     .update(|worker, _| worker.handle_earlier_acknowledgement());
-                self.is_registered = true;
+                self.registration = match self.attachment.session.get_refusal() {
+                    Some(_) => RegistrationState::Refused,
+                    None => RegistrationState::Committed,
+                };
                 self.save_holders();
             } else if let Some(refusal) = self.attachment.session.get_refusal() {
                 return Err(refusal);
@@ -385,7 +408,7 @@ impl Driver {
     fn check_stall(&mut self) -> Result<(), Error> {
         let (receiver, holders) = (&self.attachment.receiver, &self.attachment.holders);
         // Bytes of direct pulls are not announced before the registration, and cannot end the request.
-        let duration = if self.is_registered {
+        let duration = if self.is_registered() {
             receiver.inspect(Worker::get_idle_time)
         } else {
             self.stopwatch.read_elapsed()
@@ -402,7 +425,7 @@ impl Driver {
         }
         let cause = receiver.inspect(Worker::describe_stall);
         let stall = Stall {
-            reason: if self.is_registered {
+            reason: if self.is_registered() {
                 cause.reason
             } else {
                 StallReason::NoLeader
@@ -419,12 +442,21 @@ impl Driver {
         match action {
             StallAction::Announce => self.emit(|summary| TransferEvent::Stalled(summary, stall)),
             StallAction::Fail => {
+                self.announce_last_report();
                 let advice = if self.is_stream() {
                     ""
                 } else {
                     "; the same request resumes it"
                 };
-                return Err(Error::retry(format_args!("{stall}{advice}")));
+                let ranges = &self.summary.unavailable;
+                let report = match ranges.is_empty() {
+                    true => String::new(),
+                    false => format!(
+                        "; {} bytes are unavailable, unconfirmed",
+                        ranges.count_bytes()
+                    ),
+                };
+                return Err(Error::retry(format_args!("{stall}{report}{advice}")));
             }
         }
         Ok(())
@@ -439,13 +471,8 @@ impl Driver {
 
     fn handle_disk_result(&mut self, result: DiskResult) -> Result<(), Error> {
         match result {
-            DiskResult::RequestSynced => {
-                self.is_request_synced = true;
-                self.save_holders();
-            }
-            DiskResult::HoldersSaved => {
-                self.is_saving_holders = false;
-                self.announce_acknowledgement();
+            DiskResult::RequestSaved => {
+                self.is_saving_request = false;
                 self.save_holders();
             }
             DiskResult::Synced { durable_bytes } => {
@@ -591,8 +618,7 @@ impl Driver {
                 DiskResult::Verified { resumed_bytes } => {
                     self.summary.resumed_bytes += resumed_bytes.unwrap_or(0);
                 }
-                DiskResult::RequestSynced => self.is_request_synced = true,
-                DiskResult::HoldersSaved => self.is_saving_holders = false,
+                DiskResult::RequestSaved => self.is_saving_request = false,
                 DiskResult::Synced { .. } => self.is_syncing = false,
             }
         }
@@ -679,9 +705,11 @@ impl Driver {
     }
 
     fn update_unavailable(&mut self) {
-        let extents = self.attachment.receiver.inspect(Worker::list_unavailable);
+        let read_report = |worker: &Worker| (worker.list_unavailable(), worker.get_report_state());
+        let (extents, state) = self.attachment.receiver.inspect(read_report);
         self.summary.unavailable =
             UnavailableRanges::new(&self.layout, &self.attachment.holders, extents);
+        self.summary.is_report_confirmed = state == ReportState::Confirmed;
     }
 
     fn announce_unavailable(&mut self) {
@@ -696,13 +724,22 @@ impl Driver {
         }
     }
 
-    fn describe_unavailable(&mut self) -> Error {
-        // The completion can be observed before the change that caused it.
-        let announced = self.summary.unavailable.clone();
+    /// Announces a change of the report that the end of the request has overtaken.
+    fn announce_last_report(&mut self) {
+        let announced = (
+            self.summary.unavailable.clone(),
+            self.summary.is_report_confirmed,
+        );
         self.update_unavailable();
-        if self.summary.unavailable != announced {
+        if (&self.summary.unavailable, self.summary.is_report_confirmed)
+            != (&announced.0, announced.1)
+        {
             self.emit(TransferEvent::Unavailable);
         }
+    }
+
+    fn describe_unavailable(&mut self) -> Error {
+        self.announce_last_report();
         let message = self
             .summary
             .unavailable

@@ -10,7 +10,6 @@ mod summary;
 mod unavailable;
 mod waiting;
 
-use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -56,15 +55,12 @@ impl GetRequest {
 pub struct PriorWait {
     /// The deadlines for the acknowledgement and for unavailable ranges count from this time.
     pub started_at: Instant,
-    /// The holders that the caller has failed to reach.
-    pub failed_holders: Vec<SocketAddr>,
 }
 
 impl Default for PriorWait {
     fn default() -> Self {
         Self {
             started_at: Instant::now(),
-            failed_holders: Vec::new(),
         }
     }
 }
@@ -72,9 +68,6 @@ impl Default for PriorWait {
 impl PriorWait {
     pub fn merge(&mut self, other: Self) {
         self.started_at = self.started_at.min(other.started_at);
-        self.failed_holders.extend(other.failed_holders);
-        self.failed_holders.sort_unstable();
-        self.failed_holders.dedup();
     }
 }
 
@@ -84,7 +77,6 @@ struct StartupWait {
     waited: Duration,
     /// The titles that the caller has checked against the version.
     titles: Vec<String>,
-    failed_holders: Vec<SocketAddr>,
 }
 
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
@@ -161,7 +153,6 @@ impl Transfer {
         let prior_wait = StartupWait {
             titles: Vec::new(),
             waited: prior_wait.started_at.elapsed(),
-            failed_holders: prior_wait.failed_holders,
         };
         Self::spawn(client, request, prior_wait)
     }

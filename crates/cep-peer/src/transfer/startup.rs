@@ -4,7 +4,8 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use cep_core::worker::{PROBE_INTERVAL, Worker};
+use cep_core::monitor::SUSPICION_TIMEOUT;
+use cep_core::worker::Worker;
 use cep_layout::{Hash, RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
 use cep_proof::get_covering_leaves;
@@ -145,10 +146,6 @@ pub(super) async fn start(
     if let Some(saved) = saved_segments {
         attachment.add_holders(&saved.replace_holders(layout.segments()));
     }
-    attachment.receiver.update(|worker, now| {
-        let addresses = prior_wait.failed_holders.iter();
-        addresses.for_each(|&address| worker.handle_earlier_failure(now, address));
-    });
     Ok(Some(Started {
         request_id,
         layout,
@@ -212,7 +209,7 @@ async fn open_store(
     let limit = previous
         .as_ref()
         .map(|_| RERUN_TIMEOUT)
-        .or(acknowledged.as_ref().map(|_| PROBE_INTERVAL));
+        .or(acknowledged.as_ref().map(|_| SUSPICION_TIMEOUT));
     let result = resolve_query(limit).await;
     let is_offline = result.is_err();
     let result = match (result, previous) {

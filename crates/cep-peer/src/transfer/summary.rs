@@ -14,7 +14,7 @@ pub enum TransferEvent {
     Acknowledged(Summary),
     /// Sent at least once a second after the acknowledgement.
     Progress(Summary),
-    /// The unavailable ranges have changed. The transfer goes on with the others.
+    /// The unavailable ranges or their confirmation have changed. The transfer goes on with the others.
     Unavailable(Summary),
     /// No byte has arrived for 25 s. Sent every 10 s while that holds.
     Stalled(Summary, Stall),
@@ -28,11 +28,17 @@ impl TransferEvent {
     pub fn describe_warning(&self, previous: &Summary) -> Option<String> {
         match self {
             Self::Stalled(_, stall) => Some(stall.to_string()),
-            Self::Unavailable(Summary { unavailable, .. }) => {
-                let (byte_count, holders) =
-                    (unavailable.count_bytes(), unavailable.describe_holders());
-                (!previous.unavailable.covers(unavailable))
-                    .then(|| format!("{byte_count} bytes are unavailable ({holders})"))
+            Self::Unavailable(summary) => {
+                let (ranges, is_confirmed) = (&summary.unavailable, summary.is_report_confirmed);
+                let (byte_count, holders) = (ranges.count_bytes(), ranges.describe_holders());
+                let state = if is_confirmed {
+                    "confirmed"
+                } else {
+                    "unconfirmed"
+                };
+                (!previous.unavailable.covers(ranges)
+                    || is_confirmed && !previous.is_report_confirmed)
+                    .then(|| format!("{byte_count} bytes are unavailable ({holders}), {state}"))
             }
             _ => None,
         }
@@ -80,6 +86,8 @@ pub struct Summary {
     pub durable_bytes: u64,
     /// Set in [`TransferEvent::Unavailable`] and [`TransferEvent::Finished`].
     pub unavailable: UnavailableRanges,
+    /// Whether each holder of `unavailable` has lost its lease or says that it lacks the bytes.
+    pub is_report_confirmed: bool,
     /// What `unavailable` means for a reader of those ranges.
     pub report_state: ReportState,
     /// Whether a leader has found bytes without a holder, and no relay or cache of any missing byte.

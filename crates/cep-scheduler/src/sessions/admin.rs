@@ -5,14 +5,12 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_core::status::{OverviewDraft, list_lost_cells};
 use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, NodeStatus,
     Overview, ReplicaStatus, RequestState, RequestStatus, SchedulerStatus,
 };
-use cep_messages::liveness::LivenessQuery;
 use cep_messages::log::{Command, RequestCommand};
 use cep_messages::replication::NodeEntry;
 use cep_messages::session::{CallError, Subject};
@@ -70,21 +68,8 @@ impl Sessions {
 
     /// Judges `nodes` by the heartbeats that this replica receives.
     fn add_heartbeat_liveness(&self, nodes: &mut [NodeStatus]) {
-        let query = LivenessQuery {
-            sent_at: Duration::ZERO,
-            needs_damage: false,
-            heard_nodes: Vec::new(),
-            watched_nodes: nodes.iter().map(|node| node.id).collect(),
-            failed_nodes: Vec::new(),
-        };
-        let reply = self.0.liveness.answer_query(&query);
-        let late_nodes: BTreeMap<_, _> = reply.late_nodes.into_iter().collect();
         for node in nodes {
-            let is_alive = late_nodes
-                .get(&node.id)
-                .is_none_or(|ages| ages.is_some_and(|ages| ages.received < LEASE_TIMEOUT));
-            let is_known = is_alive || reply.healthy_duration >= LEASE_TIMEOUT;
-            node.is_alive = is_known.then_some(is_alive);
+            node.is_alive = self.0.liveness.is_alive(node.id);
         }
     }
 

@@ -182,7 +182,10 @@ async fn read_messages(
                 if client.identity.role == Role::Node
                     && *node.get_or_insert(heartbeat.node) == heartbeat.node
                 {
-                    client.send(FromScheduler::Clock(liveness.handle_heartbeat(heartbeat)));
+                    let time = liveness.handle_heartbeat(heartbeat);
+                    if heartbeat.needs_clock {
+                        client.send(FromScheduler::Clock(time));
+                    }
                 }
             }
             ToScheduler::QueryLiveness(key, query) => {

@@ -55,31 +55,15 @@ impl Liveness {
     }
 
     pub fn answer_query(&self, query: &LivenessQuery) -> LivenessReply {
-        self.table.read().answer_query(self.origin.elapsed(), query)
+        let now = self.origin.elapsed();
+        if !query.heard_nodes.is_empty() {
+            (self.table.write()).handle_heard_nodes(now, &query.heard_nodes);
+        }
+        self.table.read().answer_query(now, query)
     }
-}
 
-/// Counts as an unfinished handshake until it is dropped.
-pub(crate) struct HandshakeGuard {
-    liveness: Arc<Liveness>,
-    id: u64,
-}
-
-impl super::Sessions {
-    pub(crate) fn start_handshake(&self) -> HandshakeGuard {
-        let liveness = self.0.liveness.clone();
-        let id = liveness
-            .table
-            .write()
-            .start_handshake(liveness.origin.elapsed());
-        HandshakeGuard { liveness, id }
-    }
-}
-
-impl Drop for HandshakeGuard {
-    fn drop(&mut self) {
-        let now = self.liveness.origin.elapsed();
-        self.liveness.table.write().end_handshake(now, self.id);
+    pub fn is_alive(&self, node: NodeId) -> Option<bool> {
+        self.table.read().is_alive(self.origin.elapsed(), node)
     }
 }
 
@@ -101,7 +85,7 @@ impl Watches {
         let nodes = self.nodes.entry(key).or_default();
         nodes.append(&mut query.watched_nodes);
         query.watched_nodes.clone_from(nodes);
-        let node_count = nodes.len().max(query.failed_nodes.len());
+        let node_count = nodes.len().max(query.heard_nodes.len());
         let total_count = self.total_node_count + WATCH_OVERHEAD_COUNT * self.nodes.len();
         if node_count > MAX_WATCHED_NODE_COUNT || total_count > MAX_TOTAL_NODE_COUNT {
             return Err(io::Error::other(format!(

@@ -19,6 +19,9 @@ use super::link::{Channel, Route};
 /// The lowest rate of a replica's clock relative to this one.
 const MIN_CLOCK_RATE: f64 = 0.999;
 
+/// A holder asks for a replica's clock at this interval. Each answer costs its uplink an acknowledgement.
+const CLOCK_LIFETIME: Duration = Duration::from_secs(4);
+
 /// The liveness queries of one receiver.
 pub struct LivenessWatcher {
     client: SchedulerClient,
@@ -50,9 +53,8 @@ impl LivenessWatcher {
             let increment = LivenessQuery {
                 sent_at: query.sent_at,
                 watched_nodes: query.watched_nodes[sent_count..].to_vec(),
-                failed_nodes: query.failed_nodes.clone(),
                 heard_nodes: query.heard_nodes.clone(),
-                needs_damage: query.needs_damage,
+                needs_revisions: query.needs_revisions,
             };
             link.send(ToScheduler::QueryLiveness(channel.key, increment));
             self.watches.push((channel, query.watched_nodes.len()));
@@ -105,6 +107,7 @@ impl ReplicaAddresses {
                     }
                     if let Some(mut heartbeat) = get_heartbeat() {
                         heartbeat.sent_at = clock.map(|(time, received_at)| time + received_at.elapsed());
+                        heartbeat.needs_clock = replica.is_tunneled || clock.is_none_or(|(_, received_at)| received_at.elapsed() >= CLOCK_LIFETIME);
                         writer.send(&ToScheduler::NodeHeartbeat(heartbeat)).await?;
                     }
                 }

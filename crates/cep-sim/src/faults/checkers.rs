@@ -20,6 +20,10 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 /// A holder must have been healthy for this long before a report of its ranges counts as false: the
 /// worker has to probe it, or ask again for a range that it had denied, and wait for its queue.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(10);
+/// The evidence of a loss is at most 8 s old, and a holder needs some time to connect to a replica.
+const LOSS_EVIDENCE_LIMIT: Duration = RECOVERY_LIMIT;
+/// A lease, less the time in which a worker tells the replicas of a reply.
+const SHORTEST_LEASE: Duration = Duration::from_millis(19_500);
 /// After the last fault, some worker receives a leaf or is answered at least this often.
 const STALL_LIMIT: Duration = Duration::from_secs(35);
 /// The same in an overload scenario, where the handshakes of all workers may precede the first pull.
@@ -68,10 +72,34 @@ impl World {
         }
     }
 
+    /// Records that a heartbeat or a reply of `host` has arrived.
+    pub fn record_sign_of_life(&mut self, host: HostId) {
+        self.excuse_silence(host);
+        self.hosts[host].answered_at = self.network.now;
+    }
+
+    /// Overload that lets nothing of `host` through for a whole lease cannot be told from a crash.
+    fn excuse_silence(&mut self, host: HostId) {
+        let (now, host) = (self.network.now, &mut self.hosts[host]);
+        if self.options.overload.is_some() && now >= host.answered_at + SHORTEST_LEASE {
+            host.record_disturbance(now);
+        }
+    }
+
+    /// A message that `host` has sent before its outage restarts the limit of silence when it arrives.
+    pub fn record_answer(&mut self, process: ProcessId, host: HostId) {
+        self.record_sign_of_life(host);
+        if host < self.holder_count && self.hosts[host].outage.contains(&self.network.now) {
+            let segments = self.dataset.iter_placed_segments(host);
+            self.record_supply(process, &segments.map(get_segment_keys).collect());
+        }
+    }
+
     /// Checks the store of a worker that has declared `outcome`.
     pub fn check_outcome(&mut self, process: ProcessId, outcome: Outcome) {
         let store = self.get_store(process);
         let corrupt = store.corrupt.intersect(&store.held);
+        (0..self.holder_count).for_each(|holder| self.excuse_silence(holder));
         let unavailable = if outcome == Outcome::Complete {
             Leaves::new()
         } else {
@@ -95,6 +123,31 @@ impl World {
             &missing.subtract(&unavailable),
         );
         self.check_unavailable(process, &unavailable);
+        self.check_loss(process, &unavailable);
+    }
+
+    /// Checks that no holder of the `lost` leaves has run and served them without a fault since
+    /// before their report. A partition between it and this worker is no such fault.
+    fn check_loss(&mut self, process: ProcessId, lost: &Leaves) {
+        for holder in 0..self.holder_count {
+            let host = &self.hosts[holder];
+            if self.network.now >= host.disturbed_until + LOSS_EVIDENCE_LIMIT
+                && self.has_reached_every_replica(holder, LOSS_EVIDENCE_LIMIT)
+            {
+                let intact = host
+                    .store
+                    .held
+                    .subtract(&extend_to_groups(&host.store.corrupt));
+                let claim =
+                    format!("ends with a loss, although holder {holder} runs and has the leaves");
+                self.expect_empty(
+                    Promise::NoFalseUnavailability,
+                    process,
+                    &claim,
+                    &intact.intersect(lost),
+                );
+            }
+        }
     }
 
     /// Checks that the committed state has every acknowledged request.

@@ -56,8 +56,10 @@ impl World {
     }
 
     pub fn get_damage_id(&self, host: HostId) -> Option<u32> {
-        let cell_count = self.get_holdings(host).damaged_cells.count();
-        (cell_count > 0).then_some(cell_count as u32)
+        let host = &self.hosts[host];
+        let is_blocked = host.is_blocked(self.network.now);
+        let revision = 2 * host.store.retired.count() as u32 + u32::from(is_blocked);
+        (revision > 0).then_some(revision)
     }
 
     fn get_holdings(&self, host: HostId) -> Holdings {

@@ -67,6 +67,8 @@ pub struct Host {
     pub outage: Range<Duration>,
     /// The end of the latest fault that kept this host from serving what it stores.
     pub disturbed_until: Duration,
+    /// When one of its heartbeats or replies last arrived anywhere.
+    pub answered_at: Duration,
     /// What a holder has last told the leader.
     pub reported_load: UploadLoad,
     pub reported_blocked: bool,
@@ -89,6 +91,7 @@ impl Host {
             disk_blockage: Range::default(),
             outage: Range::default(),
             disturbed_until: Duration::ZERO,
+            answered_at: Duration::ZERO,
             reported_load: UploadLoad::default(),
             blocked_read_at: None,
             reported_blocked: false,

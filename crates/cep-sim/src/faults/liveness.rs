@@ -7,14 +7,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_core::heartbeats::{HeartbeatTable, LEASE_TIMEOUT};
-use cep_core::worker::PathError;
 use cep_layout::NodeId;
 use cep_messages::liveness::{LivenessQuery, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat};
 use cep_messages::pull::ProbeReply;
 use cep_messages::session::{FromScheduler, NO_SESSION, ToScheduler};
 
 use super::host::find_host;
-use super::network::{ConnectionId, Message, ProcessId, Timer};
+use super::monitoring::find_node;
+use super::network::{ConnectionId, HostId, Message, ProcessId, Timer};
 use super::world::World;
 
 struct Replica {
@@ -28,7 +28,7 @@ pub struct Liveness {
     replicas: BTreeMap<ProcessId, Replica>,
     /// The connection of each peer to each replica.
     links: BTreeMap<(ProcessId, ProcessId), ConnectionId>,
-    pings: BTreeMap<ConnectionId, SocketAddr>,
+    pub pings: BTreeMap<ConnectionId, (SocketAddr, Duration)>,
 }
 
 impl World {
@@ -68,9 +68,13 @@ impl World {
         let replica = self.get_replica(process);
         match message {
             ToScheduler::NodeHeartbeat(heartbeat) => {
-                replica.heartbeats.handle_heartbeat(now, heartbeat)
+                replica.heartbeats.handle_heartbeat(now, heartbeat);
+                self.record_sign_of_life(host);
             }
             ToScheduler::QueryLiveness(key, query) => {
+                replica
+                    .heartbeats
+                    .handle_heard_nodes(now, &query.heard_nodes);
                 let reply =
                     FromScheduler::Liveness(key, replica.heartbeats.answer_query(now, &query));
                 self.network
@@ -91,8 +95,7 @@ impl World {
             node: NodeId(host as u64),
             // All clocks are equal here, so the replicas need not answer with theirs.
             sent_at: Some(now),
-            is_lagging: false,
-            is_saturated: !self.hosts[host].send_queue.is_empty(),
+            needs_clock: false,
             absence_revision: self.get_damage_id(host),
         };
         self.send_to_replicas(process, &ToScheduler::NodeHeartbeat(heartbeat));
@@ -130,8 +133,10 @@ impl World {
 
     pub fn start_ping(&mut self, process: ProcessId, address: SocketAddr) {
         let server = self.hosts[find_host(address)].process;
-        let connection = self.network.connect_plain(process, server);
-        self.liveness.pings.insert(connection, address);
+        let connection = self.network.connect_source(process, server, false);
+        self.liveness
+            .pings
+            .insert(connection, (address, self.network.now));
         self.network.send(connection, process, Message::Ping);
     }
 
@@ -151,22 +156,38 @@ impl World {
         );
     }
 
-    /// Forgets `connection` if it is a link to a replica, or ends it with `result` if it is a ping.
+    /// Forgets `connection` if it is a link to a replica, or ends it with `reply` if it is a ping.
     pub fn end_liveness_connection(
         &mut self,
         process: ProcessId,
         connection: ConnectionId,
-        result: Result<ProbeReply, PathError>,
+        reply: Option<ProbeReply>,
     ) {
         self.liveness.links.retain(|_, link| *link != connection);
         if self.network.get_client(connection) == process
-            && let Some(address) = self.liveness.pings.remove(&connection)
+            && let Some((address, sent_at)) = self.liveness.pings.remove(&connection)
         {
             let now = self.network.now;
-            self.get_receiver(process)
-                .worker
-                .handle_ping_result(now, address, result);
+            if reply.is_some() {
+                self.record_answer(process, find_host(address));
+            }
+            self.get_receiver(process).monitor.handle_ping_result(
+                now,
+                find_node(address),
+                sent_at,
+                reply,
+            );
         }
+    }
+
+    /// Returns whether no partition has separated `holder` from any replica for `duration`.
+    pub fn has_reached_every_replica(&self, holder: HostId, duration: Duration) -> bool {
+        self.liveness.replicas.keys().all(|&replica| {
+            let (network, host) = (&self.network, self.network.get_host(replica));
+            let ends = [(holder, host), (host, holder)]
+                .map(|(from, to)| network.get_blockage_end(from, to));
+            !network.is_alive(replica) || ends.iter().all(|&end| network.now >= end + duration)
+        })
     }
 
     fn get_replica(&mut self, process: ProcessId) -> &mut Replica {

@@ -14,6 +14,7 @@ mod host;
 mod injection;
 mod lifecycle;
 mod liveness;
+mod monitoring;
 mod network;
 mod overload;
 mod receiver;
@@ -173,7 +174,7 @@ pub enum Counter {
     StagedPulls,
     CachedPulls,
     /// Pulls beyond the window of a stream, which test a holder.
-    DiscardedPulls,
+    TestPulls,
     /// The times that a stream has discarded consumed leaves.
     WindowSteps,
     Handshakes,

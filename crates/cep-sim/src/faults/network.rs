@@ -1,13 +1,14 @@
 //! The virtual clock, processes, timers, and connections that behave like TCP.
 //!
-//! A connection delivers in order. A partition or a pause delays its messages, and the
-//! sender's kernel ends it if a partition lasts for [`PATH_TIMEOUT`].
-//! It starts with a handshake, which the processes pay for but do not see.
+//! A connection delivers in order. A partition or a pause delays its messages, and the sender's
+//! kernel ends it if a partition lasts for [`PATH_TIMEOUT`], unless it leads to a source.
+//! It starts with a handshake, which the processes pay for. Only the client of a source sees its end.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use cep_core::monitor::ACKNOWLEDGEMENT_TIMEOUT;
 use cep_core::worker::{Delivery, PlannedPull};
 use cep_messages::liveness::PATH_TIMEOUT;
 use cep_messages::pull::Absences;
@@ -42,6 +43,8 @@ pub enum Message {
     Closed,
     /// From the process's own kernel.
     TimedOut,
+    /// From the kernel of a connection to a source, which stays open.
+    Unacknowledged,
 }
 
 #[derive(Debug)]
@@ -104,6 +107,7 @@ struct Connection {
     is_open: [bool; 2],
     /// Whether a kernel has timed out, and has dropped the messages that it was still sending.
     is_aborted: bool,
+    is_to_source: bool,
     /// The arrival time of the latest message from each end.
     last_arrival: [Duration; 2],
     /// What the client has sent during the handshake, or `None` after it.
@@ -229,6 +233,9 @@ impl Network {
                     for message in backlog.into_iter().flatten() {
                         self.send(connection, to, message);
                     }
+                    if self.connections[connection].is_to_source {
+                        return Some(event);
+                    }
                 }
                 Event::Timer(process, timer) => {
                     self.timers.remove(&(process, timer));
@@ -270,7 +277,7 @@ impl Network {
                 let connection = &self.connections[connection];
                 let (from_host, to_host) = (self.get_host(from), self.get_host(to));
                 let blockage_end = match message {
-                    Message::TimedOut => self.now,
+                    Message::TimedOut | Message::Unacknowledged => self.now,
                     Message::Closed => self.get_blockage_end(from_host, to_host),
                     _ if connection.is_aborted => return None,
                     _ => self.get_blockage_end(from_host, to_host),
@@ -312,9 +319,28 @@ impl Network {
     /// Opens a connection. If `server` is dead, its host refuses.
     pub fn connect(&mut self, client: ProcessId, server: ProcessId) -> ConnectionId {
         let id = self.connect_plain(client, server);
+        self.start_handshake(id, client);
+        id
+    }
+
+    /// Opens a connection that no timeout closes.
+    pub fn connect_source(
+        &mut self,
+        client: ProcessId,
+        server: ProcessId,
+        has_handshake: bool,
+    ) -> ConnectionId {
+        let id = self.connect_plain(client, server);
+        self.connections[id].is_to_source = true;
+        if has_handshake {
+            self.start_handshake(id, client);
+        }
+        id
+    }
+
+    fn start_handshake(&mut self, id: ConnectionId, client: ProcessId) {
         self.send(id, client, Message::ClientHello);
         self.connections[id].backlog = Some(Vec::new());
-        id
     }
 
     pub fn is_established(&self, id: ConnectionId) -> bool {
@@ -333,6 +359,7 @@ impl Network {
             is_open: [true; 2],
             last_arrival: [self.now; 2],
             is_aborted: false,
+            is_to_source: false,
             backlog: None,
         });
         self.processes[client].connections.push(id);
@@ -374,7 +401,12 @@ impl Network {
         let end = usize::from(self.connections[id].ends[1] == from);
         let to = self.connections[id].ends[1 - end];
         let (local, remote) = (self.get_host(from), self.get_host(to));
-        let timeout_at = self.now + delay + PATH_TIMEOUT;
+        let (timeout, notice) = match (self.connections[id].is_to_source, end) {
+            (false, _) => (PATH_TIMEOUT, Message::TimedOut),
+            (true, 0) => (ACKNOWLEDGEMENT_TIMEOUT, Message::Unacknowledged),
+            (true, _) => (NEVER, Message::TimedOut),
+        };
+        let timeout_at = self.now + delay + timeout;
         // Data needs the path in one direction, and its acknowledgement in the other.
         if !matches!(message, Message::Closed)
             && self
@@ -382,7 +414,7 @@ impl Network {
                 .max(self.get_blockage_end(remote, local))
                 > timeout_at
         {
-            let (connection, message) = (id, Message::TimedOut);
+            let (connection, message) = (id, notice);
             self.schedule(
                 timeout_at,
                 Event::Message {

@@ -5,16 +5,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::monitor::HolderMonitor;
 use cep_core::worker::{Action, ClaimedBlock, Delivery, PathError, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RecordCursor, RequestLayout, Selection};
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
-use cep_messages::pull::{BlockOutcome, ProbeReply};
+use cep_messages::pull::BlockOutcome;
 use cep_messages::session::{Registration, Report};
 use rand::Rng;
 
 use super::dataset::{Dataset, Leaves, Query, join_leaves, select_segment_leaves};
 use super::host::{Store, find_host, get_address};
 use super::lifecycle::Run;
+use super::monitoring::{FIRST_TEST_ID, SourceConnection, find_node};
 use super::network::{ConnectionId, FromSource, Message, ProcessId, Timer, ToSource};
 use super::scheduler::{VERSION, create_version_name};
 use super::world::World;
@@ -31,11 +33,21 @@ pub struct Receiver {
     pub run: Option<Run>,
     /// A worker uses the store of its host instead.
     stage_store: Store,
-    sources: BTreeMap<SocketAddr, ConnectionId>,
+    pub monitor: HolderMonitor,
+    pub test_count: u64,
+    pub sources: BTreeMap<SocketAddr, SourceConnection>,
     pulls: BTreeMap<u64, PlannedPull>,
     pub served_at: Duration,
     /// The assignments so far, each with the term in which it arrived.
     pub commands: Vec<(u64, WorkerCommand)>,
+}
+
+impl Receiver {
+    pub fn get_source(&mut self, address: SocketAddr) -> &mut SourceConnection {
+        self.sources
+            .get_mut(&address)
+            .expect("the source has a connection")
+    }
 }
 
 impl World {
@@ -64,6 +76,8 @@ impl World {
             query,
             run: None,
             stage_store: Store::default(),
+            monitor: HolderMonitor::default(),
+            test_count: 0,
             sources: BTreeMap::new(),
             pulls: BTreeMap::new(),
             served_at: now,
@@ -161,6 +175,7 @@ impl World {
             .set_upload_load(upload_load);
         self.advance_store(process);
         self.advance_consumer(process);
+        self.check_holders(process);
         while let Some(action) = self.get_receiver(process).worker.poll_action(now) {
             self.execute_action(process, action);
         }
@@ -187,31 +202,14 @@ impl World {
                 self.get_receiver(process)
                     .pulls
                     .insert(pull.id, pull.clone());
-                self.send_to_source(process, pull.address, ToSource::Pull(pull));
+                self.send_pull(process, pull);
             }
-            Action::Ping(address) if self.has_bug(InjectedBug::FakeProbeReply) => {
-                let (now, node) = (self.network.now, Some(NodeId(find_host(address) as u64)));
-                self.get_receiver(process).worker.handle_ping_result(
-                    now,
-                    address,
-                    Ok(ProbeReply {
-                        is_full: false,
-                        delivered_host: None,
-                        absence_revision: None,
-                        node,
-                    }),
-                );
-            }
-            Action::Ping(address) => self.start_ping(process, address),
             Action::Cancel(address, id) => {
-                self.send_to_source(process, address, ToSource::Cancel(id))
+                self.send_to_source(process, address, ToSource::Cancel(id));
             }
-            Action::Probe(address) => self.send_to_source(process, address, ToSource::Probe),
-            Action::ListHoldings(address) => {
-                self.send_to_source(process, address, ToSource::ListHoldings)
+            Action::Probe(address) => {
+                self.send_to_source(process, address, ToSource::Probe);
             }
-            Action::QueryLiveness(_) if self.has_bug(InjectedBug::ForgetHolderAddresses) => {}
-            Action::QueryLiveness(query) => self.query_liveness(process, query),
             Action::Disconnect(address) => self.disconnect_source(process, address),
             Action::Report(report) => self.send_report(process, Report::Worker(report)),
             Action::RefreshHolders if self.sessions[&process].is_attached => {
@@ -222,25 +220,31 @@ impl World {
         }
     }
 
-    fn send_to_source(&mut self, process: ProcessId, address: SocketAddr, request: ToSource) {
+    pub fn send_to_source(
+        &mut self,
+        process: ProcessId,
+        address: SocketAddr,
+        request: ToSource,
+    ) -> &mut SourceConnection {
         let sources = &mut self
             .receivers
             .get_mut(&process)
             .expect("the process is a live receiver")
             .sources;
         let server = self.hosts[find_host(address)].process;
-        let connection = *sources
-            .entry(address)
-            .or_insert_with(|| self.network.connect(process, server));
+        let source = sources.entry(address).or_insert_with(|| {
+            SourceConnection::new(self.network.connect_source(process, server, true))
+        });
         self.network
-            .send(connection, process, Message::ToSource(request));
+            .send(source.id, process, Message::ToSource(request));
+        source
     }
 
     fn disconnect_source(&mut self, process: ProcessId, address: SocketAddr) {
         let receiver = self.get_receiver(process);
         receiver.pulls.retain(|_, pull| pull.address != address);
-        if let Some(connection) = receiver.sources.remove(&address) {
-            self.network.close(connection, process);
+        if let Some(source) = receiver.sources.remove(&address) {
+            self.network.close(source.id, process);
         }
     }
 
@@ -250,10 +254,10 @@ impl World {
         }
     }
 
-    fn find_source(&self, process: ProcessId, connection: ConnectionId) -> Option<SocketAddr> {
+    pub fn find_source(&self, process: ProcessId, connection: ConnectionId) -> Option<SocketAddr> {
         let mut sources = self.receivers.get(&process)?.sources.iter();
         sources
-            .find(|(_, open)| **open == connection)
+            .find(|(_, open)| open.id == connection)
             .map(|(address, _)| *address)
     }
 
@@ -265,11 +269,14 @@ impl World {
         error: PathError,
     ) {
         if let Some(address) = self.find_source(process, connection) {
-            let now = self.network.now;
+            let (now, receiver) = (self.network.now, self.get_receiver(process));
+            if receiver.get_source(address).is_pending() {
+                receiver.monitor.handle_error(now, find_node(address));
+            }
             self.disconnect_source(process, address);
             self.get_receiver(process)
                 .worker
-                .handle_source_failure(now, address, error);
+                .handle_source_failure(address, error);
             self.step_receiver(process);
         }
     }
@@ -287,20 +294,38 @@ impl World {
             self.network.now,
             !self.has_bug(InjectedBug::SkipVerification),
         );
-        let worker = &mut self.get_receiver(process).worker;
+        let ended_id = match &response {
+            FromSource::Blocks { delivery, .. } => Some(delivery.id),
+            _ => None,
+        };
+        let is_from_holder = self.record_reply(process, address, ended_id);
+        self.record_answer(process, find_host(address));
+        let is_test = ended_id >= Some(FIRST_TEST_ID);
+        let Receiver {
+            worker, monitor, ..
+        } = self.get_receiver(process);
         match response {
             FromSource::Fragment => worker.handle_activity(now, address),
             FromSource::Deferred(id) => worker.handle_deferred(now, id),
             FromSource::ProbeReply => worker.handle_probe_reply(now, address),
-            FromSource::Absences(absences) => worker.handle_absences(now, address, &absences),
-            FromSource::Blocks { delivery, .. } if !worker.accept_response(delivery.id) => {}
+            FromSource::Absences(absences) => self.record_absences(process, address, absences),
+            FromSource::Blocks { delivery, .. }
+                if !is_test && !worker.accept_response(delivery.id) => {}
             FromSource::Blocks { corrupt, .. } if is_verifying && !corrupt.is_empty() => {
+                if is_from_holder {
+                    monitor.handle_error(now, find_node(address));
+                }
                 self.increment(Counter::FailedProofs);
                 self.send_to_source(process, address, ToSource::Check(corrupt));
                 return self.handle_source_closure(process, connection, PathError::FailedProof);
             }
             FromSource::Blocks { delivery, corrupt } => {
-                self.store_delivery(process, delivery, &corrupt);
+                if is_from_holder {
+                    self.record_outcomes(process, address, &delivery.outcomes);
+                }
+                if !is_test {
+                    self.store_delivery(process, delivery, &corrupt);
+                }
             }
         }
         self.step_receiver(process);
@@ -323,13 +348,6 @@ impl World {
             .zip(&delivery.outcomes)
             .flat_map(list_served)
             .collect();
-        if pull.blocks.iter().any(|block| !block.is_stored) {
-            self.increment(Counter::DiscardedPulls);
-            return self
-                .get_receiver(process)
-                .worker
-                .handle_delivery(now, &delivery);
-        }
         self.record_delivery(process, &served);
         let receiver = self.get_receiver(process);
         delivery.selected_bytes = count_selected_bytes(&receiver.layout, &served);

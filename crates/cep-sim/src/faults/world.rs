@@ -11,7 +11,9 @@ use rand::{Rng, SeedableRng};
 use super::dataset::Dataset;
 use super::host::{Host, Job};
 use super::liveness::Liveness;
-use super::network::{ConnectionId, Event, HostId, Message, NEVER, Network, ProcessId, Timer};
+use super::network::{
+    ConnectionId, Event, FromSource, HostId, Message, NEVER, Network, ProcessId, Timer,
+};
 use super::receiver::Receiver;
 use super::schedule::{generate_fault, sample_log_uniform};
 use super::scheduler::Cluster;
@@ -207,12 +209,16 @@ impl World {
             (Message::FromScheduler(FromScheduler::Liveness(_, reply)), _) => {
                 let now = self.network.now;
                 self.get_receiver(process)
-                    .worker
+                    .monitor
                     .handle_liveness(now, &reply);
+            }
+            (Message::Unacknowledged, _) => self.handle_path_timeout(process, connection),
+            (Message::ServerHello, _) => {
+                self.handle_source_response(process, connection, FromSource::Fragment)
             }
             (Message::Ping, _) => self.answer_ping(process, connection),
             (Message::PingReply(reply), _) => {
-                self.end_liveness_connection(process, connection, Ok(reply))
+                self.end_liveness_connection(process, connection, Some(reply))
             }
             (Message::FromScheduler(message), _) => self.handle_session_input(process, message),
             (Message::ToSource(request), _) => {
@@ -226,7 +232,7 @@ impl World {
                     Message::TimedOut => PathError::Timeout,
                     _ => PathError::Rejection,
                 };
-                self.end_liveness_connection(process, connection, Err(error));
+                self.end_liveness_connection(process, connection, None);
                 self.hosts[self.network.get_host(process)]
                     .send_queue
                     .retain(|queued| queued.connection != connection);

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::monitor::{HolderMonitor, MonitorAction};
 use cep_core::worker::{Action, Completion, Delivery, PathError, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RequestLayout, Selection};
 use cep_messages::liveness::LivenessReply;
-use cep_messages::pull::{BlockRequest, ProbeReply, Pull};
+use cep_messages::pull::{BlockRequest, Pull};
 use cep_messages::session::Report;
 use rustc_hash::FxHashMap;
 
@@ -18,6 +19,7 @@ use super::{Dataset, Event, PeerIndex, Simulation, VERSION, find_host, get_addre
 
 pub(super) struct Receiver {
     pub worker: Worker,
+    monitor: HolderMonitor,
     pub layout: Arc<RequestLayout>,
     pub store: Store,
     pub is_stream: bool,
@@ -42,6 +44,7 @@ impl Receiver {
         }
         Self {
             worker,
+            monitor: HolderMonitor::default(),
             layout,
             store,
             is_stream: false,
@@ -64,6 +67,31 @@ impl Receiver {
         let leaf = block.leaves.bounds().unwrap_or_default().start;
         let first = self.layout.find_selected_leaf(block.segment, leaf);
         matches!((first, retained), (Some(leaf), Some((_, offset))) if leaf < offset / LEAF_BYTES)
+    }
+
+    /// The model has no faults of paths, so it shows the monitor only that every holder runs.
+    fn check_holders(&mut self, now: Duration) {
+        self.worker.check_holders(now, &mut self.monitor);
+        while let Some(action) = self.monitor.poll_action() {
+            match action {
+                MonitorAction::Ping { node, .. } => self.monitor.handle_verified_block(now, node),
+                MonitorAction::QueryLiveness(query) => {
+                    let reply = LivenessReply {
+                        sent_at: now,
+                        watched_count: query.watched_nodes.len(),
+                        heartbeat_age: Duration::ZERO,
+                        late_nodes: Vec::new(),
+                        revisions: Vec::new(),
+                    };
+                    self.monitor.handle_liveness(now, &reply);
+                }
+                MonitorAction::ListAbsences { node, version, .. } => {
+                    self.monitor.handle_verified_block(now, node);
+                    (self.monitor).handle_absences(now, node, version, now, Default::default());
+                }
+                MonitorAction::Test(test) => self.monitor.handle_verified_block(now, test.node),
+            }
+        }
     }
 
     fn create_pull(&self, planned: PlannedPull) -> Pull {
@@ -103,6 +131,7 @@ impl Simulation<'_> {
     /// Executes the actions that are due, and sets the timer.
     pub(super) fn run_worker(&mut self, peer: PeerIndex) {
         let now = self.queue.now();
+        self.peers[peer].get_receiver().check_holders(now);
         while let Some(action) = self.peers[peer].get_receiver().worker.poll_action(now) {
             let receiver = self.peers[peer].get_receiver();
             match action {
@@ -110,37 +139,7 @@ impl Simulation<'_> {
                     let (address, pull) = (planned.address, receiver.create_pull(planned));
                     self.send_request(peer, address, Request::Pull(pull));
                 }
-                Action::Probe(address) | Action::ListHoldings(address) => {
-                    self.send_request(peer, address, Request::Probe);
-                }
-                // Heartbeats and pings use no link of the model.
-                Action::Ping(address) => {
-                    let node = Some(NodeId(find_host(address) as u64));
-                    receiver.worker.handle_ping_result(
-                        now,
-                        address,
-                        Ok(ProbeReply {
-                            is_full: false,
-                            delivered_host: None,
-                            absence_revision: None,
-                            node,
-                        }),
-                    );
-                }
-                Action::QueryLiveness(query) => {
-                    let reply = LivenessReply {
-                        slow_handshake_age: None,
-                        sent_at: now,
-                        watched_count: query.watched_nodes.len(),
-                        heartbeat_age: Duration::ZERO,
-                        late_nodes: Vec::new(),
-                        saturated_nodes: Vec::new(),
-                        lagging_nodes: Vec::new(),
-                        damaged_nodes: Vec::new(),
-                        healthy_duration: now,
-                    };
-                    receiver.worker.handle_liveness(now, &reply);
-                }
+                Action::Probe(address) => self.send_request(peer, address, Request::Probe),
                 Action::Disconnect(address) => drop(receiver.connections.remove(&address)),
                 Action::Report(report) => self.send_report(peer, Report::Worker(report)),
                 Action::Cancel(..) | Action::RefreshHolders | Action::AnnounceUnavailable => {}
@@ -202,7 +201,7 @@ impl Simulation<'_> {
                 receiver.connections.remove(&address);
                 receiver
                     .worker
-                    .handle_source_failure(now, address, PathError::Rejection);
+                    .handle_source_failure(address, PathError::Rejection);
             }
             Response::Blocks { pull, .. } if !receiver.worker.accept_response(pull.id) => {}
             Response::Blocks {

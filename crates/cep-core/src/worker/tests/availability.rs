@@ -7,23 +7,20 @@ use super::*;
 pub const FIRST_CELLS: std::ops::Range<u64> = 0..25;
 pub const SECOND_CELLS: std::ops::Range<u64> = 25..65;
 
-/// Returns a scenario for each scheduler state and several probe phases. Its leader, if it has one,
+/// Returns a scenario for each scheduler state. Its leader, if it has one,
 /// has assigned each segment to its holder.
 pub fn list_scenarios() -> impl Iterator<Item = Scenario> {
     let states = [(true, true), (false, true), (false, false)];
-    states.into_iter().flat_map(|(has_leader, has_replica)| {
-        (0..8).map(move |seed| {
-            let mut scenario = Scenario::new_unacknowledged(seed);
-            scenario.worker.handle_attached();
-            scenario.replica_round_trip = has_replica.then_some(Duration::ZERO);
-            if has_leader {
-                scenario.assign(1, FIRST_CELLS, &[0]);
-                scenario.assign(2, SECOND_CELLS, &[1]);
-            } else {
-                scenario.lost_cells = None;
-            }
-            scenario
-        })
+    states.into_iter().map(|(has_leader, has_replica)| {
+        let mut scenario = Scenario::new();
+        scenario.has_replica = has_replica;
+        if has_leader {
+            scenario.assign(1, FIRST_CELLS, &[0]);
+            scenario.assign(2, SECOND_CELLS, &[1]);
+        } else {
+            scenario.lost_cells = None;
+        }
+        scenario
     })
 }
 
@@ -40,7 +37,10 @@ pub fn assert_second_segment_reported(scenario: &Scenario, reason: UnavailableRe
 }
 
 fn count_pings(scenario: &Scenario) -> usize {
-    scenario.count_actions(|action| matches!(action, Action::Ping(_)))
+    let actions = scenario.monitor_actions.iter();
+    actions
+        .filter(|action| matches!(action, MonitorAction::Ping { .. }))
+        .count()
 }
 
 pub fn count_reports(scenario: &Scenario) -> usize {
@@ -50,7 +50,7 @@ pub fn count_reports(scenario: &Scenario) -> usize {
 #[test]
 fn worker_without_a_leader_pulls_from_the_holders() {
     for mut scenario in list_scenarios().filter(|scenario| scenario.lost_cells.is_none()) {
-        scenario.run(PROBE_INTERVAL - TICK, &serve_all);
+        scenario.run(SUSPICION_TIMEOUT - TICK, &serve_all);
         assert_eq!(scenario.served, [RangeSet::new(), RangeSet::new()]);
         scenario.run(Duration::from_secs(2), &serve_all);
         scenario.assert_complete();
@@ -65,14 +65,14 @@ fn dead_holder_is_reported_in_time_and_used_again_after_its_return() {
         assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
         assert_eq!(scenario.worker.list_unavailable()[0].holders, [NodeId(1)]);
         scenario.provide_leader(&serve_all);
-        assert_eq!(
-            scenario.worker.get_completion(),
-            Some(Completion::Unavailable)
-        );
+        let expected = scenario.has_replica.then_some(Completion::Unavailable);
+        assert_eq!(scenario.worker.get_completion(), expected);
 
         scenario.set_fault(1, None);
-        scenario.run(Duration::from_secs(9), &serve_all);
+        scenario.run(Duration::from_secs(8), &serve_all);
         assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+        scenario.assign(3, SECOND_CELLS, &[1]);
+        scenario.run(Duration::from_secs(1), &serve_all);
         assert_ne!(scenario.served[1], RangeSet::new());
     }
 }
@@ -83,48 +83,40 @@ fn only_a_replica_confirms_the_report_of_a_paused_holder() {
         scenario.set_fault(1, Fault::Paused);
         scenario.wait_for_report(&serve_all);
         scenario.provide_leader(&serve_all);
-        let expected = match scenario.replica_round_trip {
-            Some(_) => ReportState::Confirmed,
-            None => ReportState::Unconfirmed,
+        let expected = match scenario.has_replica {
+            true => ReportState::Confirmed,
+            false => ReportState::Unconfirmed,
         };
         assert_eq!(scenario.worker.get_report_state(), expected);
     }
 }
 
 #[test]
-fn failed_path_is_reported_although_the_holder_sends_heartbeats() {
-    for fault in [Fault::Partitioned, Fault::DropsLargePackets] {
-        for (round_trip_ms, expected) in
-            [(1, ReportState::Confirmed), (200, ReportState::Unconfirmed)]
-        {
-            for mut scenario in list_scenarios().filter(|scenario| scenario.lost_cells.is_some()) {
-                scenario.replica_round_trip = Some(Duration::from_millis(round_trip_ms));
-                scenario.set_fault(1, fault);
-                scenario.wait_for_report(&serve_all);
-                scenario.run(Duration::from_secs(3), &serve_all);
-                assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
-                assert_eq!(scenario.worker.get_report_state(), expected, "{fault:?}");
+fn failed_path_to_a_running_holder_is_reported_and_never_confirmed() {
+    for fault in [
+        Fault::Partitioned,
+        Fault::DropsLargePackets,
+        Fault::CongestedUplink,
+        Fault::Full,
+    ] {
+        for mut scenario in list_scenarios() {
+            scenario.set_fault(1, fault);
+            scenario.run(Duration::from_secs(1), &serve_all);
+            scenario.wait_for_report(&serve_all);
+            scenario.provide_leader(&serve_all);
+            for sequence in 3..120 {
+                scenario.assign(sequence, SECOND_CELLS, &[1]);
+                scenario.run(Duration::from_secs(1), &serve_all);
+                assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
             }
+            assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+            assert_eq!(count_reports(&scenario), 1, "{fault:?}");
+
+            scenario.set_fault(1, None);
+            scenario.run(Duration::from_secs(8), &serve_all);
+            assert!(scenario.worker.list_unavailable().is_empty(), "{fault:?}");
         }
     }
-}
-
-#[test]
-fn congestion_lasts_until_a_fast_reply_of_a_replica() {
-    let mut scenario = Scenario::new();
-    scenario.replica_round_trip = Some(Duration::from_millis(200));
-    scenario.run(Duration::from_secs(4), &serve_all);
-    scenario.replica_round_trip = None;
-    scenario.set_fault(1, Fault::Partitioned);
-    scenario.assign(2, SECOND_CELLS, &[1]);
-    scenario.wait_for_report(&serve_all);
-
-    scenario.run(Duration::from_secs(60), &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
-
-    scenario.replica_round_trip = Some(Duration::ZERO);
-    scenario.run(Duration::from_secs(30), &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
 }
 
 #[test]
@@ -137,25 +129,47 @@ fn timeout_of_a_relay_reveals_a_holder_behind_the_same_partition() {
     scenario.wait_for_report(&serve_all);
     assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
     assert_eq!(
-        scenario.count_actions(|action| *action == Action::Ping(get_source(0).address)),
+        scenario
+            .monitor_actions
+            .iter()
+            .filter(|action| matches!(
+                action,
+                MonitorAction::Ping {
+                    node: NodeId(0),
+                    ..
+                }
+            ))
+            .count(),
         1
     );
 }
 
 #[test]
-fn slow_sources_cause_no_ping_and_no_report() {
+fn sources_with_long_queues_cause_no_ping_and_no_report() {
     let mut scenario = Scenario::new();
     for source in 0..3 {
-        scenario.set_fault(source, Fault::Slow(Duration::from_secs(100)));
         scenario.assign(source.into(), ALL_CELLS, &[source]);
     }
-    scenario.run(Duration::from_secs(90), &serve_all);
+    scenario.run(Duration::from_secs(90), &|_, _| None);
     assert_eq!((count_pings(&scenario), count_reports(&scenario)), (0, 0));
     assert!(scenario.worker.get_idle_time() >= STALL_THRESHOLD);
     assert_eq!(
         scenario.worker.describe_stall().reason,
         StallReason::SlowSource
     );
+}
+
+#[test]
+fn holder_that_answers_within_20_s_is_not_reported() {
+    for delay_s in [3, 7, 9, 15] {
+        let mut scenario = Scenario::new();
+        scenario.set_fault(1, Fault::Slow(Duration::from_secs(delay_s)));
+        for sequence in 1..100 {
+            scenario.assign(sequence, SECOND_CELLS, &[1]);
+            scenario.run(Duration::from_secs(3), &serve_all);
+        }
+        assert_eq!(count_reports(&scenario), 0, "{delay_s} s");
+    }
 }
 
 #[test]
@@ -167,13 +181,15 @@ fn restarted_holder_with_a_long_queue_is_not_reported() {
         scenario.run(Duration::from_secs(1), &serve_all);
     }
     scenario.set_fault(1, None);
-    scenario.run(Duration::from_secs(60), &|_, _| None);
+    scenario.assign(4, SECOND_CELLS, &[1]);
+    scenario.run(Duration::from_secs(60), &serve_tests);
+    assert!(scenario.served[1].is_empty());
     assert_eq!(count_reports(&scenario), 0);
 }
 
 #[test]
 fn late_ping_replies_are_evidence() {
-    for mut scenario in list_scenarios().filter(|scenario| scenario.replica_round_trip.is_none()) {
+    for mut scenario in list_scenarios().filter(|scenario| !scenario.has_replica) {
         scenario.set_fault(1, Fault::Slow(Duration::from_secs(7)));
         scenario.run(Duration::from_secs(120), &serve_all);
         assert_eq!(count_reports(&scenario), 0);
@@ -186,7 +202,7 @@ fn failures_do_not_raise_the_probe_rate() {
     for fault in [Fault::Dead, Fault::Paused] {
         let mut scenario = Scenario::new();
         scenario.set_fault(1, fault);
-        scenario.run(PROBE_INTERVAL * 11, &serve_all);
+        scenario.run(Duration::from_secs(58), &serve_all);
         assert!((9..=10).contains(&count_pings(&scenario)), "{fault:?}");
     }
 }
@@ -216,7 +232,7 @@ fn request_lasts_while_relays_deliver_reported_cells() {
         assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
     }
     assert!(!scenario.list_unavailable().0.is_empty());
-    scenario.run(PROBE_INTERVAL, &serve_all);
+    scenario.run(SUSPICION_TIMEOUT, &serve_all);
     assert_eq!(
         scenario.worker.get_completion(),
         Some(Completion::Unavailable)
@@ -227,10 +243,14 @@ fn request_lasts_while_relays_deliver_reported_cells() {
 fn pause_of_the_worker_is_no_evidence_against_holders() {
     let mut scenario = Scenario::new();
     scenario.set_fault(1, Fault::Dead);
+    scenario.run(Duration::from_secs(1), &serve_all);
     scenario.now += Duration::from_secs(60);
     assert!(scenario.wait_for_report(&serve_all) >= Duration::from_secs(79));
 
-    scenario.now += Duration::from_secs(2);
+    scenario.run(Duration::from_secs(5), &serve_all);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+    scenario.now += SUSPICION_TIMEOUT;
+    scenario.has_replica = false;
     scenario.run(Duration::from_secs(5), &serve_all);
     assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
 }
@@ -384,11 +404,8 @@ fn report_stays_when_a_replica_that_does_not_answer_becomes_known() {
         scenario.set_fault(2, Fault::Paused);
         scenario.wait_for_report(&serve_all);
         scenario.add_replicas(1..3);
-        for _ in 0..10 {
-            scenario.run(Duration::from_secs(1), &serve_all);
-            assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
-            assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
-        }
+        assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
+        scenario.assert_report_stays(Duration::from_secs(10));
     }
 }
 
@@ -396,31 +413,8 @@ fn report_stays_when_a_replica_that_does_not_answer_becomes_known() {
 fn partition_that_precedes_the_first_pull_is_reported_with_slack() {
     for mut scenario in list_scenarios().filter(|scenario| scenario.lost_cells.is_none()) {
         scenario.set_fault(1, Fault::Partitioned);
+        scenario.run(Duration::from_secs(1), &serve_all);
         scenario.wait_for_report(&serve_all);
         assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
     }
-}
-
-#[test]
-fn negative_reply_counts_for_an_earlier_node_at_the_same_address() {
-    let mut scenario = Scenario::new();
-    let mut segments = scenario.layout.segments().to_vec();
-    segments[1].holders.push(NodeId(9));
-    let earlier_node = (NodeId(9), get_source(1).address);
-    scenario.worker.set_holders(&segments, [earlier_node]);
-    scenario.assign(1, SECOND_CELLS, &[1]);
-    scenario.wait_for_report(&lack_second_segment);
-    assert_second_segment_reported(&scenario, UnavailableReason::Missing);
-}
-
-#[test]
-fn replica_with_a_slow_handshake_confirms_an_unheard_holder_after_a_minute() {
-    let mut scenario = Scenario::new();
-    scenario.heartbeats.start_handshake(Duration::ZERO);
-    scenario.set_fault(1, Fault::Paused);
-    let reported_at = scenario.wait_for_report(&serve_all);
-    scenario.run(Duration::from_secs(59) - reported_at, &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Unconfirmed);
-    scenario.run(Duration::from_secs(5), &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
 }

@@ -1,20 +1,10 @@
 //! Scenarios in which a report must not end its request.
 
+use cep_layout::{NodeId, VersionId};
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 
 use super::availability::*;
 use super::*;
-
-#[test]
-fn congestion_that_the_replicas_do_not_share_confirms_nothing() {
-    for mut scenario in list_scenarios() {
-        scenario.set_fault(1, Fault::Congested);
-        for _ in 0..120 {
-            scenario.run(Duration::from_secs(1), &serve_all);
-            assert_eq!(scenario.worker.get_completion(), None);
-        }
-    }
-}
 
 #[test]
 fn request_without_a_leader_waits_for_the_holder_that_a_leader_names() {
@@ -27,22 +17,6 @@ fn request_without_a_leader_waits_for_the_holder_that_a_leader_names() {
     scenario.add_replicas(0..2);
     scenario.run(Duration::from_secs(2), &serve_all);
     scenario.assert_complete();
-}
-
-#[test]
-fn request_waits_for_a_limited_time_while_the_leader_tries_other_routes() {
-    let mut scenario = Scenario::new();
-    scenario.set_fault(1, Fault::Partitioned);
-    scenario.assign(1, FIRST_CELLS, &[0]);
-    scenario.assign(2, SECOND_CELLS, &[1]);
-    while scenario.worker.get_completion().is_none() {
-        assert!(scenario.now < REROUTING_TIMEOUT + 2 * PROBE_INTERVAL);
-        scenario
-            .worker
-            .handle_command(scenario.now, WorkerCommand::Rerouting);
-        scenario.run(Duration::from_secs(1), &serve_all);
-    }
-    assert!(scenario.now >= REROUTING_TIMEOUT);
 }
 
 #[test]
@@ -77,57 +51,6 @@ fn age_of_a_report_is_that_of_its_newest_range() {
 }
 
 #[test]
-fn holder_that_closes_connections_at_its_limit_is_not_reported() {
-    for mut scenario in list_scenarios() {
-        scenario.set_fault(1, Fault::Full);
-        for sequence in 3..40 {
-            scenario.assign(sequence, SECOND_CELLS, &[1]);
-            scenario.run(Duration::from_secs(3), &serve_all);
-        }
-        assert_eq!(count_reports(&scenario), 0);
-    }
-}
-
-#[test]
-fn slow_ping_before_a_response_does_not_delay_the_confirmation_of_a_partition() {
-    let mut scenario = Scenario::new();
-    scenario.replica_round_trip = None;
-    scenario.set_fault(1, Fault::Slow(Duration::from_secs(1)));
-    scenario.run(Duration::from_secs(15), &serve_all);
-    scenario.replica_round_trip = Some(Duration::ZERO);
-    scenario.assign(1, 25..26, &[1]);
-    scenario.run(Duration::from_secs(10), &serve_all);
-
-    scenario.set_fault(1, Fault::Partitioned);
-    scenario.assign(2, SECOND_CELLS, &[1]);
-    scenario.run(Duration::from_secs(30), &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
-}
-
-#[test]
-fn partition_ends_a_request_only_after_the_current_leader_has_looked_for_routes() {
-    let mut scenario = Scenario::new();
-    scenario.set_fault(1, Fault::Partitioned);
-    scenario.assign(1, SECOND_CELLS, &[1]);
-    scenario.run(2 * REROUTING_TIMEOUT, &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
-
-    scenario.checks_routes = false;
-    scenario.worker.handle_attached();
-    scenario.run(Duration::from_secs(20), &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
-
-    let checked = WorkerCommand::RoutesChecked(vec![cep_layout::NodeId(1)]);
-    for command in [WorkerCommand::Rerouting, checked] {
-        scenario.worker.handle_command(scenario.now, command);
-    }
-    scenario.run(PROBE_INTERVAL / 2, &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
-    scenario.run(PROBE_INTERVAL, &serve_all);
-    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
-}
-
-#[test]
 fn confirmation_ends_with_the_leader_that_has_named_the_holders() {
     let mut scenario = Scenario::new();
     scenario.set_fault(1, Fault::Dead);
@@ -151,45 +74,35 @@ fn slow_first_read_after_an_outage_ends_no_request() {
     scenario.set_fault(1, Fault::BlockedDisk);
     scenario.assign(3, SECOND_CELLS, &[1]);
     scenario.wait_for_report(&serve_all);
-    scenario.run(Duration::from_secs(7), &serve_all);
+    scenario.run(DISK_TIMEOUT - Duration::from_secs(7), &serve_all);
     assert_eq!(scenario.worker.get_completion(), None);
 
     scenario.run(Duration::from_secs(10), &serve_all);
     assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
-    assert_eq!(count_reports(&scenario), 1);
+    assert_eq!(
+        count_reports(&scenario),
+        2,
+        "the report and its confirmation"
+    );
 }
 
 #[test]
 fn negative_reply_from_before_a_pause_is_neither_final_nor_a_confirmation() {
-    for (duration_s, report_count) in [(5, 0), (20, 1)] {
+    for (duration_s, is_reported) in [(5, false), (20, true)] {
         let mut scenario = Scenario::new();
         scenario.absences.segments = [(Absence::NotHeld, (1..2).into())].into();
         scenario.assign(1, SECOND_CELLS, &[1]);
         scenario.run(Duration::from_secs(duration_s), &lack_second_segment);
         scenario.now += Duration::from_secs(30);
-        let (now, address) = (scenario.now, get_source(1).address);
-        scenario
-            .worker
-            .handle_absences(now, address, &scenario.absences);
+        let (now, absences) = (scenario.now, scenario.absences.clone());
+        let requested_at = Duration::from_secs(duration_s);
+        (scenario.monitor).handle_absences(now, NodeId(1), VersionId(1), requested_at, absences);
         scenario.run(TICK, &lack_second_segment);
-        assert_eq!(count_reports(&scenario), report_count);
+        assert_eq!(scenario.worker.list_unavailable().is_empty(), !is_reported);
         assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
 
         scenario.run(Duration::from_secs(12), &lack_second_segment);
         assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
-    }
-}
-
-#[test]
-fn connections_that_others_of_their_host_starve_cause_no_report() {
-    for mut scenario in list_scenarios() {
-        scenario.has_recent_delivery = true;
-        scenario.set_fault(1, Fault::Congested);
-        for sequence in 3..40 {
-            scenario.assign(sequence, SECOND_CELLS, &[1]);
-            scenario.run(Duration::from_secs(3), &serve_all);
-        }
-        assert_eq!(count_reports(&scenario), 0);
     }
 }
 
@@ -206,7 +119,7 @@ fn holder_that_is_no_longer_probed_is_not_announced_as_currently_unreachable() {
     scenario.set_fault(1, Fault::Partitioned);
     scenario.assign(3, SECOND_CELLS, &[1]);
     scenario.wait_for_report(&serve_all);
-    let [first, second] = [0, 1].map(cep_layout::NodeId);
+    let [first, second] = [0, 1].map(NodeId);
     let is_expected = |action: &Action| {
         matches!(action, Action::Report(WorkerReport::Unreachable(nodes))
             if nodes.current == [second] && nodes.earlier == [first])
@@ -252,11 +165,10 @@ fn probes_that_failed_long_ago_cause_no_report() {
 }
 
 #[test]
-fn worker_that_waits_for_a_busy_node_gives_a_new_leader_time() {
+fn worker_that_waits_for_a_busy_relay_gives_a_new_leader_time() {
     let mut scenario = Scenario::new();
-    scenario.set_fault(1, Fault::Partitioned);
-    scenario.assign(1, SECOND_CELLS, &[1]);
-    scenario.run(2 * REROUTING_TIMEOUT, &serve_all);
+    scenario.set_fault(1, Fault::Dead);
+    scenario.run(Duration::from_secs(30), &serve_all);
     scenario
         .worker
         .handle_command(scenario.now, WorkerCommand::RelayBusy);

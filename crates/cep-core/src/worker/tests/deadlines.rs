@@ -25,9 +25,8 @@ fn pause_of_the_worker_withdraws_no_report() {
         scenario.wait_for_report(&serve_all);
         for pause_s in [2, 60] {
             scenario.now += Duration::from_secs(pause_s);
-            scenario.run(Duration::from_secs(10), &serve_all);
+            scenario.assert_report_stays(Duration::from_secs(10));
         }
-        assert_eq!(count_reports(&scenario), 1);
     }
 }
 
@@ -54,19 +53,7 @@ fn ping_reply_of_another_node_is_no_evidence() {
     let taken_address = (NodeId(1), get_source(0).address);
     scenario.worker.set_holders(&[], [taken_address]);
     scenario.wait_for_report(&lack_second_segment);
-    assert_second_segment_reported(&scenario, UnavailableReason::Missing);
-}
-
-#[test]
-fn holder_with_a_new_id_at_its_address_is_not_reported() {
-    let mut scenario = Scenario::new();
-    scenario.set_fault(1, Fault::Dead);
-    let taken_address = (NodeId(1), get_source(0).address);
-    scenario.worker.set_holders(&[], [taken_address]);
-    scenario.assign(1, FIRST_CELLS, &[0]);
-    scenario.run(Duration::from_secs(30), &serve_all);
-    scenario.assert_complete();
-    assert_eq!(count_reports(&scenario), 0);
+    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
 }
 
 #[test]
@@ -223,8 +210,7 @@ fn report_stays_when_a_dead_holder_of_finished_bytes_gains_a_replica() {
     scenario.run(Duration::from_secs(35), &serve_all);
 
     scenario.add_replicas(0..2);
-    scenario.run(Duration::from_secs(20), &serve_all);
-    assert_eq!(count_reports(&scenario), 1);
+    scenario.assert_report_stays(Duration::from_secs(20));
     assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
 }
 
@@ -233,7 +219,7 @@ fn stream_without_any_replica_reports_the_damage_that_400_pings_show() {
     let mut scenario = Scenario::new();
     scenario.worker.start_stream(1 << 14);
     scenario.add_replicas(1..=400);
-    (scenario.lost_cells, scenario.replica_round_trip) = (None, None);
+    (scenario.lost_cells, scenario.has_replica) = (None, false);
     scenario.run(Duration::from_secs(30), &serve_all);
     scenario.absences.segments = [(Absence::Damaged, (1..2).into())].into();
     scenario.wait_for_report(&serve_all);
@@ -257,22 +243,6 @@ fn holder_behind_a_paused_forwarder_is_reported_until_it_answers() {
         scenario.run(Duration::from_secs(1), &serve_all);
         assert!(scenario.worker.list_unavailable().is_empty());
     }
-}
-
-#[test]
-fn probe_replies_do_not_withdraw_the_report_of_a_path_that_drops_large_packets() {
-    let mut scenario = Scenario::new();
-    scenario.set_fault(1, Fault::DropsLargePackets);
-    scenario.assign(1, SECOND_CELLS, &[1]);
-    scenario.wait_for_report(&serve_all);
-    for sequence in 2..60 {
-        scenario.assign(sequence, SECOND_CELLS, &[1]);
-        scenario.run(Duration::from_secs(1), &serve_all);
-        scenario
-            .worker
-            .handle_probe_reply(scenario.now, get_source(1).address);
-    }
-    assert_eq!(count_reports(&scenario), 1);
 }
 
 #[test]
@@ -319,7 +289,7 @@ fn report_ends_when_its_holder_returns_although_its_pulls_are_queued() {
         scenario.set_fault(1, Fault::Dead);
         scenario.wait_for_report(&serve_all);
         scenario.set_fault(1, None);
-        scenario.run(Duration::from_millis(8500), &|_, _| None);
+        scenario.run(Duration::from_millis(8500), &serve_tests);
         assert!(scenario.worker.list_unavailable().is_empty());
     }
 }
@@ -330,14 +300,11 @@ fn report_ends_when_a_paused_holder_resumes_after_a_failed_pull() {
         scenario.set_fault(1, Fault::Paused);
         scenario.assign(1, SECOND_CELLS, &[1]);
         scenario.run(Duration::from_secs(5), &serve_all);
-        let (now, address) = (scenario.now, get_source(1).address);
-        scenario
-            .worker
-            .handle_source_failure(now, address, PathError::Rejection);
+        scenario.fail_connection(get_source(1).address, PathError::Rejection);
         scenario.wait_for_report(&serve_all);
         scenario.set_fault(1, None);
         scenario.resume_requests();
-        scenario.run(Duration::from_secs(1), &|_, _| None);
+        scenario.run(Duration::from_secs(1), &serve_tests);
         assert!(scenario.worker.list_unavailable().is_empty());
     }
 }

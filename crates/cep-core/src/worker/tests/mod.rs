@@ -13,6 +13,7 @@ use cep_messages::dispatch::ShortfallCause;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 
 use super::*;
+use crate::monitor::{MonitorAction, SUSPICION_TIMEOUT, UNAVAILABLE_THRESHOLD};
 use scenario::*;
 
 #[test]
@@ -90,8 +91,8 @@ fn lack_of_descriptors_closes_only_unused_connections() {
         scenario.run(Duration::from_secs(1), &serve_all);
         assert_eq!(scenario.count_actions(is_disconnect), 0);
 
-        let (now, address) = (scenario.now, "127.0.0.1:9".parse().unwrap());
-        (scenario.worker).handle_source_failure(now, address, PathError::Local);
+        let address = "127.0.0.1:9".parse().unwrap();
+        (scenario.worker).handle_source_failure(address, PathError::Local);
         scenario.run(Duration::from_secs(1), &serve_all);
 
         assert_eq!(scenario.count_actions(is_disconnect), expected_count);

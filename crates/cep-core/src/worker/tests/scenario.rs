@@ -1,21 +1,22 @@
 //! One worker, with scripted sources, one replica and a leader that only lists lost cells.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{
-    Extent, FileRecord, NodeId, Pattern, PeerId, RangeSet, RequestLayout, SegmentRecord, Selection,
-    SelectionItem, VersionId, VersionInfo,
+    Extent, FileRecord, LEAF_BYTES, NodeId, Pattern, PeerId, RangeSet, RequestLayout,
+    SegmentRecord, Selection, SelectionItem, VersionId, VersionInfo,
 };
 use cep_messages::dispatch::{
     Assignment, AssignmentId, Rank, ShortfallCause, Source, WorkerCommand, WorkerReport,
 };
-use cep_messages::liveness::{NodeHeartbeat, PATH_TIMEOUT};
+use cep_messages::liveness::NodeHeartbeat;
 use cep_messages::pull::{Absence, Absences, BLOCKED_READ_THRESHOLD, BlockOutcome, ProbeReply};
 
 use crate::heartbeats::HeartbeatTable;
+use crate::monitor::{ACKNOWLEDGEMENT_TIMEOUT, HolderMonitor, MonitorAction, Reply, TestPull};
 use crate::worker::*;
 
 pub const FILE_BYTES: u64 = 1 << 20;
@@ -23,6 +24,9 @@ pub const BOUNDARY: u64 = 400_001;
 pub const CELL_SHIFT: u32 = 14;
 pub const ALL_CELLS: std::ops::Range<u64> = 0..65;
 pub const TICK: Duration = Duration::from_millis(50);
+/// The time from a holder's first blocked read until it lists all files of that disk.
+const BLOCKED_DISK_DELAY: Duration = Duration::from_millis(12_500);
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Sources 0 and 1 hold the two segments. Higher indexes are relays.
 pub fn get_source(index: u16) -> Source {
@@ -44,6 +48,11 @@ pub fn serve_all(_: u16, _: &ClaimedBlock) -> Option<BlockOutcome> {
     Some(BlockOutcome::Complete)
 }
 
+/// A holder with a long queue, which only tests pass.
+pub fn serve_tests(_: u16, block: &ClaimedBlock) -> Option<BlockOutcome> {
+    block.positions.is_empty().then_some(BlockOutcome::Complete)
+}
+
 /// What is wrong with a source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -55,15 +64,13 @@ pub enum Fault {
     Partitioned,
     /// It sends heartbeats, but the forwarder at its address is paused.
     PausedForwarder,
-    /// It answers pings, and resets a connection whose response it cannot send.
+    /// Its path drops the responses to pulls.
     DropsLargePackets,
     /// It sends heartbeats, and answers everything this late.
     Slow(Duration),
-    /// Its path delays pings, and starves the connections that carry responses.
-    Congested,
-    /// Like `Congested`, and its heartbeats are starved too.
+    /// Like `DropsLargePackets`, and its heartbeats are dropped too.
     CongestedUplink,
-    /// It is at its connection limit, and closes every connection with pulls.
+    /// It answers pings, and closes every other connection.
     Full,
     /// It runs, but has not bound its parts.
     Unready,
@@ -73,27 +80,42 @@ pub enum Fault {
     NoLocalAddress,
 }
 
-/// A request that has reached its source, or its failure.
+/// What the worker or its monitor sends to a source.
+#[derive(Clone)]
+enum Request {
+    Pull(PlannedPull),
+    Probe,
+    Monitor(MonitorAction),
+    /// A ping of this node, and when it was sent.
+    Ping(NodeId, Duration),
+}
+
+/// The result of a request.
 enum Exchange {
-    Request(Action),
-    PingError(PathError),
-    ConnectionError(PathError),
+    Answer(Request),
+    Error(Request, PathError),
+    PathTimeout(Option<NodeId>),
+}
+
+/// The connection that carries the pulls of one source. Tests and lists bypass it.
+#[derive(Default)]
+struct Connection {
+    /// The holder and the time of each unanswered pull.
+    pulls: BTreeMap<u64, (Option<NodeId>, Duration)>,
+    /// Whether the path has dropped a message, behind which all others wait.
+    is_stuck: bool,
 }
 
 pub struct Scenario {
     pub worker: Worker,
+    pub monitor: HolderMonitor,
     pub layout: Arc<RequestLayout>,
     pub now: Duration,
     /// The served leaves of each segment.
     pub served: [RangeSet; 2],
     /// The list that the leader sends, or `None` without a leader.
     pub lost_cells: Option<RangeSet>,
-    /// Whether the leader answers a list of unreachable holders.
-    pub checks_routes: bool,
-    /// The round trip to the replica, or `None` if it does not answer.
-    pub replica_round_trip: Option<Duration>,
-    /// Whether ping replies say that other connections of this host get responses.
-    pub has_recent_delivery: bool,
+    pub has_replica: bool,
     /// What every holder lists as absent.
     pub absences: Absences,
     faults: BTreeMap<u16, Fault>,
@@ -101,8 +123,12 @@ pub struct Scenario {
     blocked_at: BTreeMap<(SocketAddr, u32), Duration>,
     pub heartbeats: HeartbeatTable,
     actions: Vec<Action>,
+    pub monitor_actions: Vec<MonitorAction>,
+    /// The segments of which each source has refused leaves, and which it therefore checks for its list.
+    refused: BTreeSet<(SocketAddr, u32)>,
+    connections: BTreeMap<SocketAddr, Connection>,
     /// The requests that wait in the kernel of a paused source.
-    paused_actions: Vec<Action>,
+    paused_requests: Vec<(SocketAddr, Request)>,
     exchanges: Vec<(Duration, SocketAddr, Exchange)>,
 }
 
@@ -153,15 +179,17 @@ impl Scenario {
             now: Duration::ZERO,
             served: Default::default(),
             lost_cells: Some(RangeSet::new()),
-            checks_routes: true,
-            has_recent_delivery: false,
-            replica_round_trip: Some(Duration::ZERO),
+            monitor: HolderMonitor::default(),
+            has_replica: true,
             absences: Absences::default(),
             faults: BTreeMap::new(),
             blocked_at: BTreeMap::new(),
             heartbeats: HeartbeatTable::new(Duration::ZERO),
             actions: Vec::new(),
-            paused_actions: Vec::new(),
+            monitor_actions: Vec::new(),
+            refused: BTreeSet::new(),
+            connections: BTreeMap::new(),
+            paused_requests: Vec::new(),
             exchanges: Vec::new(),
         }
     }
@@ -174,8 +202,8 @@ impl Scenario {
 
     /// Applies the current faults to the requests that paused sources have not read.
     pub fn resume_requests(&mut self) {
-        for action in std::mem::take(&mut self.paused_actions) {
-            self.start_action(action);
+        for (address, request) in std::mem::take(&mut self.paused_requests) {
+            self.send_request(address, request);
         }
     }
 
@@ -219,6 +247,10 @@ impl Scenario {
         let end = self.now + duration;
         while self.now < end {
             self.run_scheduler();
+            self.worker.check_holders(self.now, &mut self.monitor);
+            while let Some(action) = self.monitor.poll_action() {
+                self.start_monitor_action(action);
+            }
             while let Some(action) = self.worker.poll_action(self.now) {
                 self.start_action(action);
                 self.finish_exchanges(behavior);
@@ -238,22 +270,31 @@ impl Scenario {
         self.now
     }
 
-    /// If there is no leader, asserts that the report is unconfirmed, and lets a leader answer.
+    pub fn assert_report_stays(&mut self, duration: Duration) {
+        let (end, expected) = (self.now + duration, self.list_unavailable());
+        assert!(!expected.0.is_empty());
+        while self.now < end {
+            self.run(TICK, &serve_all);
+            assert_eq!(self.list_unavailable(), expected);
+        }
+    }
+
+    /// If there is no leader, asserts that the report is unconfirmed, and lets a leader answer. Then
+    /// waits for the next liveness query.
     pub fn provide_leader(&mut self, behavior: Behavior) {
         if self.lost_cells.is_none() {
             assert_eq!(self.worker.get_report_state(), ReportState::Unconfirmed);
             self.lost_cells = Some(RangeSet::new());
-            self.run(Duration::from_secs(1), behavior);
         }
+        self.run(Duration::from_secs(5), behavior);
     }
 
-    pub fn send_heartbeat(&mut self, node: NodeId, sent_at: Duration, damage_id: Option<u32>) {
+    pub fn send_heartbeat(&mut self, node: NodeId, sent_at: Duration, revision: Option<u32>) {
         let heartbeat = NodeHeartbeat {
             node,
             sent_at: Some(sent_at),
-            is_saturated: false,
-            is_lagging: matches!(self.faults.get(&(node.0 as u16)), Some(Fault::Slow(_))),
-            absence_revision: damage_id,
+            needs_clock: false,
+            absence_revision: revision,
         };
         self.heartbeats.handle_heartbeat(self.now, heartbeat);
     }
@@ -265,7 +306,12 @@ impl Scenario {
                 self.faults.get(&index),
                 Some(Fault::Dead | Fault::Paused | Fault::CongestedUplink)
             ) {
-                self.send_heartbeat(NodeId(index.into()), self.now, None);
+                let is_unready = self.faults.get(&index) == Some(&Fault::Unready);
+                self.send_heartbeat(
+                    NodeId(index.into()),
+                    self.now,
+                    (is_unready || !self.absences.leaves.is_empty()).then_some(7),
+                );
             }
         }
         if let Some(cells) = self.lost_cells.clone() {
@@ -276,124 +322,288 @@ impl Scenario {
 
     fn start_action(&mut self, action: Action) {
         self.actions.push(action.clone());
-        let address = match &action {
-            Action::Pull(pull) => pull.address,
-            Action::Probe(address) | Action::ListHoldings(address) | Action::Ping(address) => {
-                *address
-            }
-            Action::QueryLiveness(query) => {
-                if let Some(round_trip) = self.replica_round_trip {
-                    let reply = self.heartbeats.answer_query(self.now, query);
-                    self.worker.handle_liveness(self.now + round_trip, &reply);
+        match action {
+            Action::Pull(pull) => {
+                let connection = self.connections.entry(pull.address).or_default();
+                connection.pulls.insert(pull.id, (pull.node, self.now));
+                if let Some(node) = pull.node {
+                    self.monitor.handle_attempt(self.now, node);
                 }
-                return;
+                self.send_request(pull.address, Request::Pull(pull));
             }
-            Action::RefreshHolders if self.lost_cells.is_some() => {
-                return self.worker.set_holders(&[], []);
+            Action::Probe(address) => self.send_request(address, Request::Probe),
+            Action::RefreshHolders if self.lost_cells.is_some() => self.worker.set_holders(&[], []),
+            Action::Disconnect(address) => drop(self.connections.remove(&address)),
+            _ => {}
+        }
+    }
+
+    fn start_monitor_action(&mut self, action: MonitorAction) {
+        self.monitor_actions.push(action.clone());
+        match &action {
+            MonitorAction::QueryLiveness(query) if self.has_replica => {
+                (self.heartbeats).handle_heard_nodes(self.now, &query.heard_nodes);
+                let reply = self.heartbeats.answer_query(self.now, query);
+                self.monitor.handle_liveness(self.now, &reply);
             }
-            Action::Report(WorkerReport::Unreachable(nodes)) if self.checks_routes => {
-                let command = WorkerCommand::RoutesChecked(nodes.current.clone());
-                return self.worker.handle_command(self.now, command);
+            MonitorAction::QueryLiveness(_) => {}
+            MonitorAction::Ping { node, address } => {
+                self.send_request(*address, Request::Ping(*node, self.now))
             }
-            Action::Disconnect(address) => {
-                return self.exchanges.retain(|(_, other, exchange)| {
-                    other != address || !matches!(exchange, Exchange::ConnectionError(_))
-                });
+            MonitorAction::ListAbsences { address, .. }
+            | MonitorAction::Test(TestPull { address, .. }) => {
+                self.send_request(*address, Request::Monitor(action));
             }
-            _ => return,
+        }
+    }
+
+    fn send_request(&mut self, address: SocketAddr, request: Request) {
+        let is_ping = matches!(request, Request::Ping(..));
+        let (node, segments) = match &request {
+            Request::Pull(pull) => (
+                pull.node,
+                Vec::from_iter(pull.blocks.iter().map(|block| block.segment)),
+            ),
+            Request::Monitor(MonitorAction::Test(test)) => {
+                let segments = test.blocks.iter().map(|(record, _)| record.id);
+                (Some(test.node), segments.collect())
+            }
+            Request::Ping(node, _) | Request::Monitor(MonitorAction::ListAbsences { node, .. }) => {
+                (Some(*node), Vec::new())
+            }
+            _ => (None, Vec::new()),
         };
-        let is_ping = matches!(action, Action::Ping(_));
-        let fail = if is_ping {
-            Exchange::PingError
-        } else {
-            Exchange::ConnectionError
+        let mut unshared = Connection::default();
+        let connection = match request {
+            Request::Monitor(_) | Request::Ping(..) => &mut unshared,
+            _ => self.connections.entry(address).or_default(),
         };
         let (delay, exchange) = match self.faults.get(&(address.port() - 1000)) {
+            Some(Fault::Dead) => (
+                Duration::ZERO,
+                Exchange::Error(request, PathError::Rejection),
+            ),
+            _ if connection.is_stuck => return,
             Some(Fault::Paused | Fault::PausedForwarder) => {
-                return self.paused_actions.push(action);
+                return self.paused_requests.push((address, request));
             }
-            Some(Fault::Dead) => (Duration::ZERO, fail(PathError::Rejection)),
-            Some(Fault::Partitioned) => (PATH_TIMEOUT, fail(PathError::Timeout)),
-            Some(
-                Fault::DropsLargePackets | Fault::Congested | Fault::CongestedUplink | Fault::Full,
-            ) if !is_ping => (PATH_TIMEOUT + MIN_STALL_TIMEOUT, fail(PathError::Rejection)),
-            Some(Fault::Congested | Fault::CongestedUplink) => {
-                (Duration::from_millis(250), Exchange::Request(action))
+            Some(Fault::Partitioned) => {
+                connection.is_stuck = true;
+                (ACKNOWLEDGEMENT_TIMEOUT, Exchange::PathTimeout(node))
             }
-            Some(Fault::NoLocalAddress) => (Duration::ZERO, fail(PathError::Local)),
-            Some(Fault::BlockedDisk) => {
-                (self.start_blocked_reads(&action), Exchange::Request(action))
+            Some(Fault::DropsLargePackets | Fault::CongestedUplink) if !segments.is_empty() => {
+                connection.is_stuck = true;
+                let reply = Reply {
+                    oldest_pull_at: Some(self.now),
+                    has_pending_pulls: true,
+                };
+                node.inspect(|&node| self.monitor.handle_reply(self.now, node, reply));
+                return;
             }
-            Some(&Fault::Slow(delay)) => (delay, Exchange::Request(action)),
-            _ => (Duration::ZERO, Exchange::Request(action)),
+            Some(Fault::Full) if !is_ping => (
+                Duration::ZERO,
+                Exchange::Error(request, PathError::Rejection),
+            ),
+            Some(Fault::NoLocalAddress) => {
+                (Duration::ZERO, Exchange::Error(request, PathError::Local))
+            }
+            Some(Fault::BlockedDisk) => (
+                self.start_blocked_reads(address, &segments),
+                Exchange::Answer(request),
+            ),
+            Some(&Fault::Slow(delay)) => (delay, Exchange::Answer(request)),
+            _ => (Duration::ZERO, Exchange::Answer(request)),
         };
         self.exchanges.push((self.now + delay, address, exchange));
     }
 
-    /// Returns the time until a blocked disk's holder answers `action`.
-    fn start_blocked_reads(&mut self, action: &Action) -> Duration {
-        let Action::Pull(pull) = action else {
-            return Duration::ZERO;
-        };
-        let times = pull.blocks.iter().map(|block| {
-            let entry = self.blocked_at.entry((pull.address, block.segment));
-            *entry.or_insert(self.now + BLOCKED_READ_THRESHOLD)
-        });
-        times.max().unwrap_or_default().saturating_sub(self.now)
+    /// Returns the time until the holder of a blocked disk answers a pull of `segments`. It finds its
+    /// other blocked files by itself.
+    fn start_blocked_reads(&mut self, address: SocketAddr, segments: &[u32]) -> Duration {
+        let mut answered_at = self.now;
+        for id in (0..2).filter(|_| !segments.is_empty()) {
+            let time =
+                (self.blocked_at.entry((address, id))).or_insert(self.now + BLOCKED_DISK_DELAY);
+            if segments.contains(&id) {
+                *time = (self.now + BLOCKED_READ_THRESHOLD).min(*time);
+                answered_at = answered_at.max(*time);
+            }
+        }
+        answered_at - self.now
     }
 
     fn finish_exchanges(&mut self, behavior: Behavior) {
-        while let Some(index) = self
-            .exchanges
-            .iter()
-            .position(|(time, ..)| *time <= self.now)
-        {
+        while let Some(index) = (self.exchanges.iter()).position(|(time, ..)| *time <= self.now) {
             let (now, (_, address, exchange)) = (self.now, self.exchanges.remove(index));
-            let fault = self.faults.get(&(address.port() - 1000)).copied();
-            let is_unready = fault == Some(Fault::Unready);
+            let source = address.port() - 1000;
+            let is_node = |node: NodeId| node.0 == u64::from(source);
+            let absence = match self.faults.get(&source) {
+                Some(Fault::Unready) => Some(Absence::Unready),
+                Some(Fault::BlockedDisk) => Some(Absence::Blocked),
+                _ => None,
+            };
+            let refuse = |_, _: &ClaimedBlock| absence.map(BlockOutcome::absent);
+            let read: Behavior = if absence.is_some() { &refuse } else { behavior };
             match exchange {
-                Exchange::Request(Action::Pull(pull)) if is_unready => {
-                    self.answer_pull(&pull, &|_, _| Some(BlockOutcome::absent(Absence::Unready)));
+                Exchange::PathTimeout(node) => self.monitor.handle_path_timeout(now, node),
+                Exchange::Answer(Request::Probe) => {
+                    self.record_reply(address, None);
+                    self.worker.handle_probe_reply(now, address);
                 }
-                Exchange::Request(Action::Pull(pull)) if fault == Some(Fault::BlockedDisk) => {
-                    self.answer_pull(&pull, &|_, _| Some(BlockOutcome::absent(Absence::Blocked)));
+                Exchange::Answer(Request::Pull(pull)) if pull.node.is_none_or(is_node) => {
+                    self.answer_pull(&pull, read);
                 }
-                Exchange::Request(Action::Pull(pull)) => self.answer_pull(&pull, behavior),
-                Exchange::Request(Action::Ping(_)) => {
+                Exchange::Answer(Request::Pull(_)) => {
+                    self.fail_connection(address, PathError::Rejection)
+                }
+                Exchange::Answer(Request::Monitor(MonitorAction::Test(test)))
+                    if is_node(test.node) =>
+                {
+                    self.answer_test(test, read);
+                }
+                Exchange::Answer(Request::Ping(node, sent_at)) => {
+                    let has_absence =
+                        absence == Some(Absence::Unready) || !self.absences.segments.is_empty();
                     let reply = ProbeReply {
-                        absence_revision: (is_unready || !self.absences.segments.is_empty())
-                            .then_some(7),
-                        is_full: fault == Some(Fault::Full),
-                        delivered_host: self.has_recent_delivery.then_some(address.ip()),
-                        node: Some(NodeId((address.port() - 1000).into())),
+                        absence_revision: has_absence.then_some(7),
+                        is_full: false,
+                        delivered_host: None,
+                        node: Some(NodeId(source.into())),
                     };
-                    self.worker.handle_ping_result(now, address, Ok(reply));
+                    self.monitor
+                        .handle_ping_result(now, node, sent_at, Some(reply));
                 }
-                Exchange::Request(Action::ListHoldings(_)) => {
-                    let mut absences = self.absences.clone();
-                    absences
-                        .segments
-                        .extend(is_unready.then(|| (Absence::Unready, (0..2).into())));
-                    for (&(_, id), &time) in self.blocked_at.range((address, 0)..(address, 2)) {
-                        if time <= now {
-                            let ids = absences.segments.entry(Absence::Blocked).or_default();
-                            ids.push(id.into()..u64::from(id) + 1);
-                        }
+                Exchange::Answer(Request::Monitor(MonitorAction::ListAbsences {
+                    node,
+                    version,
+                    requested_at,
+                    ..
+                })) if is_node(node) => {
+                    self.record_unshared_reply(node, address, None);
+                    let absences = self.list_absences(address, behavior);
+                    (self.monitor).handle_absences(now, node, version, requested_at, absences);
+                }
+                Exchange::Answer(Request::Monitor(action))
+                | Exchange::Error(Request::Monitor(action), _) => match action {
+                    MonitorAction::ListAbsences { node, .. }
+                    | MonitorAction::Test(TestPull { node, .. }) => {
+                        self.monitor.handle_error(now, node)
                     }
-                    self.worker.handle_absences(now, address, &absences);
+                    _ => unreachable!("{action:?} needs no connection"),
+                },
+                Exchange::Error(Request::Ping(node, sent_at), _) => {
+                    self.monitor.handle_ping_result(now, node, sent_at, None)
                 }
-                Exchange::Request(_) => self.worker.handle_probe_reply(now, address),
-                Exchange::PingError(error) => {
-                    self.worker.handle_ping_result(now, address, Err(error))
-                }
-                Exchange::ConnectionError(error) => {
-                    self.exchanges.retain(|(_, other, exchange)| {
-                        *other != address || !matches!(exchange, Exchange::ConnectionError(_))
-                    });
-                    self.worker.handle_source_failure(now, address, error);
-                }
+                Exchange::Error(_, error) => self.fail_connection(address, error),
             }
         }
+    }
+
+    pub fn fail_connection(&mut self, address: SocketAddr, error: PathError) {
+        let pulls = self.connections.remove(&address).unwrap_or_default().pulls;
+        for node in pulls.values().filter_map(|&(node, _)| node) {
+            self.monitor.handle_error(self.now, node);
+        }
+        self.worker.handle_source_failure(address, error);
+    }
+
+    fn list_absences(&self, address: SocketAddr, behavior: Behavior) -> Absences {
+        let (source, mut absences) = (address.port() - 1000, self.absences.clone());
+        let fault = self.faults.get(&source);
+        for id in 0..2 {
+            let blocked_at = self.blocked_at.get(&(address, id));
+            let reason = match (fault, blocked_at) {
+                (Some(Fault::Unready), _) => Some(Absence::Unready),
+                (Some(Fault::BlockedDisk), Some(&time)) if self.now >= time + DISK_TIMEOUT => {
+                    Some(Absence::TimedOut)
+                }
+                (Some(Fault::BlockedDisk), Some(&time)) if self.now >= time => {
+                    Some(Absence::Blocked)
+                }
+                _ => None,
+            };
+            let leaves = RangeSet::from(0..FILE_BYTES / LEAF_BYTES);
+            if let Some(reason) = reason {
+                absences.leaves.push((id, reason, leaves));
+            } else if self.refused.contains(&(address, id))
+                && let Some(BlockOutcome::Partial { served, reason }) =
+                    behavior(source, &ClaimedBlock::new(id, leaves.clone()))
+            {
+                absences.leaves.push((id, reason, leaves.subtract(&served)));
+            }
+        }
+        absences
+    }
+
+    /// Tells the monitor of a reply on the connection to `address`, which may end a pull.
+    fn record_reply(&mut self, address: SocketAddr, ended_id: Option<u64>) {
+        let pulls = &mut self.connections.entry(address).or_default().pulls;
+        let oldest = pulls.values().find_map(|&(node, time)| Some((node?, time)));
+        pulls.retain(|&id, _| Some(id) != ended_id);
+        if let Some((node, sent_at)) = oldest {
+            self.record_unshared_reply(node, address, Some(sent_at));
+        }
+    }
+
+    fn record_unshared_reply(
+        &mut self,
+        node: NodeId,
+        address: SocketAddr,
+        oldest_pull_at: Option<Duration>,
+    ) {
+        let pulls = &self.connections.entry(address).or_default().pulls;
+        let reply = Reply {
+            oldest_pull_at,
+            has_pending_pulls: pulls.values().any(|(node, _)| node.is_some()),
+        };
+        self.monitor.handle_reply(self.now, node, reply);
+    }
+
+    /// Returns whether `outcomes` have a served leaf.
+    fn record_outcomes(
+        &mut self,
+        node: NodeId,
+        address: SocketAddr,
+        blocks: &[ClaimedBlock],
+        outcomes: &[BlockOutcome],
+    ) -> bool {
+        let mut is_served = false;
+        for (block, outcome) in blocks.iter().zip(outcomes) {
+            is_served |=
+                !matches!(outcome, BlockOutcome::Partial { served, .. } if served.is_empty());
+            if *outcome != BlockOutcome::Complete {
+                self.refused.insert((address, block.segment));
+                (self.monitor).handle_negative_reply(self.now, node, VersionId(1));
+            }
+        }
+        if is_served {
+            self.monitor.handle_verified_block(self.now, node);
+        }
+        is_served
+    }
+
+    fn answer_test(&mut self, test: TestPull, behavior: Behavior) {
+        let TestPull { node, address, .. } = test;
+        let blocks = test.blocks.into_iter();
+        let blocks =
+            Vec::from_iter(blocks.map(|(record, leaves)| ClaimedBlock::new(record.id, leaves)));
+        let outcomes = blocks
+            .iter()
+            .map(|block| behavior(address.port() - 1000, block));
+        let Some(outcomes) = outcomes.collect::<Option<Vec<_>>>() else {
+            return;
+        };
+        if self.record_outcomes(node, address, &blocks, &outcomes)
+            && self
+                .connections
+                .get(&address)
+                .is_some_and(|old| old.is_stuck)
+        {
+            self.connections.remove(&address);
+            self.worker
+                .handle_source_failure(address, PathError::Timeout);
+        }
+        self.record_unshared_reply(node, address, Some(self.now));
     }
 
     fn answer_pull(&mut self, pull: &PlannedPull, behavior: Behavior) {
@@ -404,12 +614,15 @@ impl Scenario {
         let Some(outcomes) = outcomes.collect::<Option<Vec<_>>>() else {
             return;
         };
+        self.record_reply(pull.address, Some(pull.id));
         if !self.worker.accept_response(pull.id) {
             return;
         }
+        if let Some(node) = pull.node {
+            self.record_outcomes(node, pull.address, &pull.blocks, &outcomes);
+        }
         let mut has_data = false;
-        let blocks = pull.blocks.iter().zip(&outcomes);
-        for (block, outcome) in blocks.filter(|(block, _)| block.is_stored) {
+        for (block, outcome) in pull.blocks.iter().zip(&outcomes) {
             let leaves = match outcome {
                 BlockOutcome::Complete => &block.leaves,
                 BlockOutcome::Partial { served, .. } => served,

@@ -48,6 +48,7 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
     });
     Ok(Summary {
         requested_bytes,
+        is_report_confirmed: error.is_some(),
         unavailable,
         error,
         ..Summary::default()

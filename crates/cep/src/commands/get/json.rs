@@ -57,6 +57,8 @@ struct Line<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     unavailable: Option<Vec<UnavailableRange>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    confirmed: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     unavailable_path: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     unavailable_patterns: Option<Box<RawValue>>,
@@ -82,6 +84,8 @@ impl Line<'_> {
             relayed_bytes: summary.relayed_bytes,
             durable_bytes: summary.durable_bytes,
             unavailable: has_unavailable.then(|| listed.collect()),
+            confirmed: has_unavailable
+                .then(|| summary.is_report_confirmed && !summary.unavailable.is_empty()),
             unavailable_path: None,
             unavailable_patterns: None,
             reason: None,
