@@ -1,10 +1,13 @@
-"""Many fsspec readers, each with its own client, that read the same bytes at the same time."""
+"""Many fsspec readers, each with its own credential, that read the same bytes at the same time."""
 
 import multiprocessing
+import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from multiprocessing.synchronize import Barrier
 from pathlib import Path
+
+from local_cluster import run_command
 
 import cep
 from cep.client import Statistics
@@ -43,7 +46,11 @@ def _run_threads(
     expected = original.read_bytes()
 
     def read_file(_index: int) -> tuple[float, Statistics]:
-        filesystem = cep.CepFileSystem(config, skip_instance_cache=True)
+        # The clients of one process share their connections unless their credentials differ.
+        own_config = Path(tempfile.mkdtemp(dir=config.parent)) / "reader.toml"
+        options = ["--role", "reader", "--name", "reader", "--output", own_config]
+        run_command("credential", "issue", "--config", config, *options)
+        filesystem = cep.CepFileSystem(own_config)
         with filesystem.open(url) as file:
             _barrier.wait(timeout=120)
             start = time.monotonic()

@@ -136,6 +136,23 @@ pub struct Pull {
 }
 
 impl Pull {
+    /// Returns a pull of `blocks` from a process's own data, at the highest priority.
+    pub fn new(version: VersionId, blocks: Vec<BlockRequest>) -> Self {
+        Self {
+            id: 0,
+            version,
+            node: None,
+            source: None,
+            rank: None,
+            priority: 0,
+            is_optional: false,
+            is_referable: false,
+            is_test: false,
+            blocks,
+            read_ahead: 0..0,
+        }
+    }
+
     /// Returns the read-ahead of `block`, which is empty outside the segment of the last block.
     pub fn get_read_ahead(&self, block: &BlockRequest) -> Range<u64> {
         match self.blocks.last() {

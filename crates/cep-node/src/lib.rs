@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use cep_layout::NodeId;
 use cep_messages::session::HolderRegistration;
+use cep_peer::internal::Pool;
 use cep_server::{Demand, RangeServer};
 use cep_session::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
 use cep_session::{EpochFile, Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
@@ -102,11 +103,13 @@ async fn serve_store(
     epoch_file.load();
     let _epoch_task = epoch_file.start_saving();
     let _heartbeats = heartbeats::start_heartbeats(&client, server.clone(), node)?;
+    let pool = Pool::new(&client);
     let cache = Cache::new(
         Demand::new(store.clone()),
         open_cache_store(&options, node).await?,
         options.cache.memory_bytes,
         client.clone(),
+        pool.clone(),
         options.peer.download_limit,
     );
     server.set_cache(cache.clone());
@@ -116,10 +119,15 @@ async fn serve_store(
         .name
         .unwrap_or_else(|| get_default_name(&options.data_directory));
     tracing::info!(%node, name, %address, "serving");
-    let stages = Stages::new(client.clone(), server.clone(), options.peer.download_limit);
+    let stages = Stages::new(
+        client.clone(),
+        pool.clone(),
+        server.clone(),
+        options.peer.download_limit,
+    );
     let tasks = TaskRunner::new(
         client.clone(),
-        endpoint,
+        pool,
         node,
         store.clone(),
         options.disk_timeout,

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cep_layout::{PeerId, Selection, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
 use cep_messages::session::{Registration, StageRegistration};
 use cep_peer::ResolvedQuery;
-use cep_peer::internal::{Attachment, AttachmentEvent, Receiver};
+use cep_peer::internal::{Attachment, AttachmentEvent, Pool, Receiver};
 use cep_server::RangeServer;
 use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::{OutputForm, WorkerStore};
@@ -31,6 +31,7 @@ pub(crate) struct Stages {
 struct StageContext {
     /// The holder's client, whose connections the stages share.
     client: SchedulerClient,
+    pool: Pool,
     server: RangeServer,
     download_limit: Option<u64>,
     /// One permit per byte of memory.
@@ -38,10 +39,16 @@ struct StageContext {
 }
 
 impl Stages {
-    pub fn new(client: SchedulerClient, server: RangeServer, download_limit: Option<u64>) -> Self {
+    pub fn new(
+        client: SchedulerClient,
+        pool: Pool,
+        server: RangeServer,
+        download_limit: Option<u64>,
+    ) -> Self {
         let memory = Semaphore::new(MAX_STAGED_BYTES as usize);
         let context = StageContext {
             client,
+            pool,
             server,
             download_limit,
             memory,
@@ -108,10 +115,10 @@ impl StageContext {
         let receiver = Receiver::new(
             query.layout.clone(),
             store,
-            client.endpoint().clone(),
+            self.pool.clone(),
             Handle::current(),
             self.download_limit,
-            Instant::now(),
+            Duration::ZERO,
         );
         let registration = Registration::Stage(StageRegistration {
             holder,

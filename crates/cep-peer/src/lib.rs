@@ -1,6 +1,7 @@
 //! The client of cep: downloads, streams, reads and publications. Applications start with [`Client`].
 
 mod client;
+mod pool;
 mod publish;
 mod pull;
 pub mod replication;
@@ -31,8 +32,8 @@ pub use transfer::{
 /// The parts with which a node pulls for its stages, its cache and its copies. Not a stable API.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::client::{HolderPool, PullKind};
+    pub use crate::pool::{Lane, Pool, Refusal, Response, list_sources, order_replicas};
     pub use crate::pull::Receiver;
-    pub use crate::source::{connect_source, select_read_ahead};
+    pub use crate::source::select_read_ahead;
     pub use crate::transfer::{Attachment, AttachmentEvent, Holders};
 }

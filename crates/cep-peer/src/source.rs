@@ -1,7 +1,6 @@
-//! The exchanges with a source that scheduled transfers and direct reads share.
+//! The read-ahead of a pull, and a single query of holders for what they lack.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::Range;
 
@@ -11,23 +10,12 @@ use cep_messages::pull::{
     ToSource,
 };
 use cep_proof::{get_covering_leaves, get_leaf_bytes};
-use cep_transport::{Connection, Endpoint, Service};
+use cep_transport::{Endpoint, Service};
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
 /// The connections that [`fetch_absences`] has at a time.
 const CONCURRENT_HOLDER_COUNT: usize = 128;
-
-/// Opens a connection for pulls. The caller bounds its duration.
-pub async fn connect_source(
-    endpoint: &Endpoint,
-    address: SocketAddr,
-) -> Result<Connection, cep_transport::Error> {
-    let address = endpoint.locator().locate_node(None, address).await;
-    endpoint
-        .connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES)
-        .await
-}
 
 /// Returns what each of `holders` does not serve of `version`, if it answers before `deadline`.
 pub async fn fetch_absences(
@@ -37,7 +25,9 @@ pub async fn fetch_absences(
     deadline: Instant,
 ) -> BTreeMap<NodeId, Absences> {
     let fetch = |(node, address)| async move {
-        let mut connection = connect_source(endpoint, address).await.ok()?;
+        let address = endpoint.locator().locate_node(Some(node), address).await;
+        let connection = endpoint.connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES);
+        let mut connection = connection.await.ok()?;
         let query = ToSource::ListHoldings {
             version,
             node: Some(node),
@@ -54,18 +44,6 @@ pub async fn fetch_absences(
         .filter_map(|answer| std::future::ready(answer.ok().flatten()))
         .collect()
         .await
-}
-
-/// Asks the source to check a block, and waits until it closes the connection after that check.
-/// The next pull then gets only the intact bytes.
-pub async fn request_check(
-    Connection { reader, writer, .. }: &mut Connection,
-    check: &ToSource,
-) -> Result<Infallible, cep_transport::Error> {
-    writer.send(check).await?;
-    loop {
-        reader.read_with_payload::<FromSource>().await?;
-    }
 }
 
 /// Returns the leaves around the last of `leaves` in which `selected` has only short gaps, within

@@ -23,6 +23,11 @@ use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStrea
 /// descriptors that strangers can hold, and is far beyond the handshake of any running peer.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(300);
 
+/// The interval of keep-alive probes while a scheduler owes its part of a handshake.
+const HANDSHAKE_KEEP_ALIVE: Duration = Duration::from_secs(2);
+/// That of a range server, which so closes the idle connections of hosts that are gone.
+const SERVER_KEEP_ALIVE: Duration = Duration::from_secs(120);
+
 /// The bytes that a server encrypts per system call, and holds at most while its socket is full.
 const SERVER_WRITE_BYTES: usize = 256 << 10;
 
@@ -138,8 +143,6 @@ pub struct Endpoint {
     /// Separate, so that a server's backlog does not delay its connections to the schedulers.
     outbound_handshakes: Arc<HandshakeLimit>,
     inbound_handshakes: Arc<HandshakeLimit>,
-    /// Connections of [`Service::Data`] that the next request may use.
-    pub idle_sources: crate::IdleConnections,
     revocations: SharedRevocations,
     locator: NodeLocator,
 }
@@ -156,7 +159,6 @@ impl Endpoint {
             server_config: Arc::new(server_config),
             outbound_handshakes: Arc::new(HandshakeLimit::new()),
             inbound_handshakes: Arc::new(HandshakeLimit::new()),
-            idle_sources: Default::default(),
             revocations,
             locator: NodeLocator::default(),
         })
@@ -188,7 +190,7 @@ impl Endpoint {
         self.revocations.subscribe()
     }
 
-    /// Connects to any address of `HOST:PORT`. It fails with the path, and waits for a slow server.
+    /// Connects to any address of `HOST:PORT`. It fails if the SYN is lost, and waits for a slow server.
     ///
     /// In TLS 1.3, the server's rejection of this end's certificate is an error of the first read.
     pub async fn connect(
@@ -222,7 +224,12 @@ impl Endpoint {
     ) -> Result<Connection, Error> {
         service.check_client_role(self.identity.role)?;
         socket.set_nodelay(true)?;
-        set_keep_alive(&socket, true)?;
+        match service {
+            Service::Data => set_path_timeout(&socket, None)?,
+            Service::Raft | Service::Session => {
+                set_keep_alive(&socket, Some(HANDSHAKE_KEEP_ALIVE))?
+            }
+        }
         // An IP address is not sent as SNI, and the verifier ignores it.
         let server_name = ServerName::from(socket.peer_addr()?.ip());
         let is_raft = service == Service::Raft;
@@ -231,7 +238,7 @@ impl Endpoint {
             .connect(server_name, ReadAhead::new(socket));
         let stream =
             finish_handshake(Box::pin(handshake), &self.outbound_handshakes, is_raft).await?;
-        set_keep_alive(stream.get_ref().0.socket(), false)?;
+        set_keep_alive(stream.get_ref().0.socket(), None)?;
         let connection = Connection::new(stream, &self.revocations, max_frame_bytes)?;
         service.check_server_role(connection.identity.role)?;
         Ok(connection)
@@ -244,7 +251,11 @@ impl Endpoint {
         max_frame_bytes: usize,
     ) -> Result<Connection, Error> {
         socket.set_nodelay(true)?;
-        set_path_timeout(&socket, Some(PATH_TIMEOUT))?;
+        // Every other role accepts only data connections.
+        match self.identity.role {
+            Role::Scheduler => set_path_timeout(&socket, Some(PATH_TIMEOUT))?,
+            _ => set_keep_alive(&socket, Some(SERVER_KEEP_ALIVE))?,
+        }
         let accept = async {
             let is_raft = Service::Raft.is_offered_on(&socket).await?;
             let handshake = TlsAcceptor::from(self.server_config.clone())

@@ -15,7 +15,6 @@ mod frame;
 mod handshake_limit;
 mod heartbeat;
 mod identity;
-mod idle;
 mod listener;
 mod local_address;
 mod locator;
@@ -39,7 +38,6 @@ pub use error::Error;
 pub use frame::{FrameReader, FrameWriter};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
 pub use identity::{Identity, Role, validate_name};
-pub use idle::IdleConnections;
 pub use listener::{bind_listener, get_descriptor_limit, raise_descriptor_limit};
 pub use local_address::{
     AddressError, find_reachable_ip, is_ip_text, is_loopback_text, resolve_local_address,
@@ -47,8 +45,8 @@ pub use local_address::{
 };
 pub use locator::{NodeLocator, ping_node};
 pub use lookup::resolve_address;
-pub use path::count_undelivered_bytes;
-pub use ping::{answer_ping, send_ping};
+pub use path::{PathState, count_undelivered_bytes, get_path_state, open_data_socket};
+pub use ping::{answer_ping, exchange_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;
 pub use threads::{build_parallel_runtime, build_serial_runtime, is_panic_expected, run_on_thread};

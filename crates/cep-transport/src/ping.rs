@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::path::connect_path;
+use crate::path::open_data_socket;
 use crate::{Error, HANDSHAKE_TIMEOUT};
 
 /// The whole request. No TLS record starts with its first byte.
@@ -16,7 +16,11 @@ const REQUEST: [u8; 4] = *b"ping";
 
 /// Returns the unauthenticated reply of the server at `address`. The caller bounds the duration.
 pub async fn send_ping<T: DeserializeOwned>(address: SocketAddr) -> Result<T, Error> {
-    let mut socket = connect_path(address).await?;
+    exchange_ping(open_data_socket(address).await?).await
+}
+
+/// Like [`send_ping`], on a new `socket`.
+pub async fn exchange_ping<T: DeserializeOwned>(mut socket: TcpStream) -> Result<T, Error> {
     // A reset ends the connection without another packet from the server.
     socket.set_zero_linger()?;
     socket.write_all(&REQUEST).await?;

@@ -10,6 +10,7 @@ use cep_transport::{
     bind_listener,
     credentials::{self, AUTHORITY_KEY_FILE, Authority, DEFAULT_VALIDITY, get_config_path},
 };
+use rustix::net::sockopt::tcp_user_timeout;
 
 const MAX_FRAME_BYTES: usize = 8 << 20;
 
@@ -39,6 +40,30 @@ async fn connect_pair(
         let (socket, _) = listener.accept().await.unwrap();
         server.accept(socket, MAX_FRAME_BYTES).await
     })
+}
+
+#[tokio::test]
+async fn only_sessions_have_a_kernel_timeout() {
+    let authority = create_authority();
+    let client = create_endpoint(&authority, Role::Reader);
+    for (role, service) in [
+        (Role::Node, Service::Data),
+        (Role::Scheduler, Service::Session),
+    ] {
+        let (outbound, inbound) =
+            connect_pair(&client, &create_endpoint(&authority, role), service).await;
+        for connection in [outbound.unwrap(), inbound.unwrap()] {
+            let stream = connection.writer.get_ref();
+            let timeout_ms = stream
+                .with_socket(|socket| tcp_user_timeout(socket))
+                .unwrap();
+            assert_eq!(
+                timeout_ms > 0,
+                service == Service::Session,
+                "service={service}"
+            );
+        }
+    }
 }
 
 #[tokio::test]
@@ -207,33 +232,4 @@ fn malformed_or_repeated_scheduler_addresses_are_rejected() {
         Authority::generate(&repeated),
         Err(ConfigError::DuplicateScheduler(_))
     ));
-}
-
-#[tokio::test]
-async fn an_idle_connection_is_reused_only_for_its_address_and_while_it_is_open() {
-    let endpoint = create_endpoint(&create_authority(), Role::Node);
-    let (outbound, inbound) = connect_pair(&endpoint, &endpoint, Service::Data).await;
-    let (outbound, mut inbound) = (outbound.unwrap(), inbound.unwrap());
-    let (idle, address) = (&endpoint.idle_sources, outbound.peer_address);
-    idle.insert(address, outbound);
-    assert!(idle.take(inbound.peer_address).is_none());
-    let mut outbound = idle.take(address).unwrap();
-    assert!(idle.take(address).is_none());
-    outbound.writer.send(&7_u8).await.unwrap();
-    assert_eq!(inbound.reader.read::<u8>().await.unwrap(), 7);
-    drop(inbound);
-    assert!(outbound.reader.read::<u8>().await.is_err());
-    idle.insert(address, outbound);
-    assert!(idle.take(address).is_none());
-}
-
-#[tokio::test]
-async fn an_idle_connection_closes_after_its_timeout() {
-    let endpoint = create_endpoint(&create_authority(), Role::Node);
-    let (outbound, inbound) = connect_pair(&endpoint, &endpoint, Service::Data).await;
-    let outbound = outbound.unwrap();
-    endpoint
-        .idle_sources
-        .insert(outbound.peer_address, outbound);
-    assert!(inbound.unwrap().reader.read::<u8>().await.is_err());
 }

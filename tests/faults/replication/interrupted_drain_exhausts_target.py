@@ -1,12 +1,14 @@
 """After a restart of its source, a drain can never finish on a target that had enough space.
 
 Trigger: a node with 64 MiB drains to a node with a disk of 100 MiB, and is killed and restarted after three quarters.
-CONTROL=1 does not restart it.
+It is down for OUTAGE_S. CONTROL=1 does not restart it.
 Expected: the drain, or its rerun, exits with 0.
 Failure: both exit with 1 for lack of space. The incomplete copy stays until `cep rm`, and is never extended.
 """
 
-from recorder import run_shell
+import time
+
+from recorder import get_parameter, run_shell
 from replication_harness import IS_CONTROL, MIB, exit_with_verdict, generate_bytes, start_cluster, wait_until
 
 cluster = start_cluster("source", scheduler_count=1)
@@ -18,6 +20,7 @@ drain, staging_path = cluster.start_command("drain", "source"), directory / "pin
 if not IS_CONTROL:
     wait_until(lambda: staging_path.exists() and staging_path.stat().st_size > 48 * MIB, "partial download")
     cluster.kill_server("source")
+    time.sleep(get_parameter("OUTAGE_S", 0))
     cluster.start_node("source")
 error = drain.communicate(timeout=120)[1]
 print(f"cep drain: status {drain.returncode} {error[-300:]}")

@@ -73,7 +73,7 @@ pub(super) struct HolderState {
     /// The latest end of its lease according to any replica or reply.
     leased_until: Duration,
     /// The real time of the last query that has found that lease expired.
-    expired_at: Option<Duration>,
+    pub expired_at: Option<Duration>,
     /// The revision of its lists, or `None` if it knows of no fault.
     pub revision: Option<u32>,
     pub lists: BTreeMap<VersionId, AbsenceList>,

@@ -83,6 +83,12 @@ impl HolderMonitor {
         (self.holders.get(&node)).is_some_and(|holder| holder.is_failing(self.time))
     }
 
+    /// Returns when the lease of `node` was found expired, if that is still valid evidence.
+    pub fn get_loss_time(&self, now: Duration, node: NodeId) -> Option<Duration> {
+        let holder = self.holders.get(&node)?;
+        holder.expired_at.filter(|_| holder.is_lease_expired(now))
+    }
+
     /// A pull for `node` has been queued.
     pub fn handle_attempt(&mut self, now: Duration, node: NodeId) {
         let (holder, time) = self.get_holder(now, node);

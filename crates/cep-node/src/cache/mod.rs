@@ -7,12 +7,12 @@
 mod blocks;
 mod disk;
 
-use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::source_choice::Source;
 use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
 use cep_messages::cache::{
     CacheCommand, CacheReport, CacheSize, Chunk, MAX_LISTED_LINE_COUNT, get_line_shift,
@@ -20,7 +20,7 @@ use cep_messages::cache::{
 };
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
-use cep_peer::internal::{HolderPool, PullKind};
+use cep_peer::internal::{Lane, Pool, list_sources, order_replicas};
 use cep_proof::{Anchors, Tree, get_leaves};
 use cep_server::{CacheOrigin, Demand};
 use cep_session::SchedulerClient;
@@ -51,12 +51,12 @@ const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The idle time of the next victim is reported in multiples of this.
 const IDLE_TIME_RESOLUTION_S: u64 = 5;
 
-/// A segment and the addresses of its holders.
+/// A segment and its holders.
 struct Segment {
     version: VersionId,
     line_shift: u32,
     record: SegmentRecord,
-    addresses: Vec<SocketAddr>,
+    sources: Vec<Source>,
 }
 
 /// One chunk in memory.
@@ -113,7 +113,7 @@ pub(crate) struct Cache {
     /// `None` if the cache's directory is unusable.
     store: Option<Arc<CacheStore>>,
     client: SchedulerClient,
-    holders: HolderPool,
+    pool: Pool,
     segments: Mutex<LruCache<(VersionId, SegmentId), SegmentLookup>>,
     memory: Mutex<Memory>,
     load_times: Mutex<LruCache<Chunk, Instant>>,
@@ -143,12 +143,13 @@ impl Cache {
         store: Option<CacheStore>,
         memory_bytes: u64,
         client: SchedulerClient,
+        pool: Pool,
         download_limit: Option<u64>,
     ) -> Arc<Self> {
         Arc::new(Self {
             demand,
             store: store.map(Arc::new),
-            holders: HolderPool::new(client.endpoint().clone(), Arc::default()),
+            pool,
             client,
             segments: Mutex::new(LruCache::new(MAX_SEGMENT_COUNT)),
             memory: Mutex::new(Memory {
@@ -253,11 +254,12 @@ impl Cache {
             let Ok(Ok(CatalogReply::Records(mut page))) = reply else {
                 return None;
             };
+            let record = page.segments.pop()?;
             Some(Arc::new(Segment {
                 version,
                 line_shift: get_line_shift(page.version.cell_shift),
-                record: page.segments.pop()?,
-                addresses: page.holders.values().map(|holder| holder.address).collect(),
+                sources: list_sources(&record.holders, &page.holders),
+                record,
             }))
         };
         let key = (version, segment);
@@ -293,15 +295,12 @@ impl Cache {
                     state.fetching_leaves = state.fetching_leaves.union(&unrequested);
                     // Other pulls may wait for the leaves, so the fetch outlives this one.
                     let (segment, loaded) = (segment.clone(), loaded.clone());
-                    let kind = PullKind::Fill {
-                        read_ahead: read_ahead.clone(),
-                    };
                     tokio::spawn(self.clone().fill_chunk(
                         segment,
                         chunk,
                         loaded,
                         unrequested,
-                        kind,
+                        read_ahead.clone(),
                     ));
                 } else if unrequested == missing {
                     let blocks = state.blocks.iter();
@@ -360,9 +359,9 @@ impl Cache {
         chunk: Chunk,
         loaded: Arc<LoadedChunk>,
         leaves: RangeSet,
-        kind: PullKind,
+        read_ahead: Range<u64>,
     ) {
-        let fetched = self.fetch_block(&segment, chunk, &leaves, kind).await;
+        let fetched = self.fetch_block(&segment, chunk, &leaves, read_ahead).await;
         let blocks = fetched.iter().map(|(block, _)| block.clone());
         self.insert_blocks(&chunk, &loaded, blocks.collect());
         {
@@ -393,7 +392,7 @@ impl Cache {
         segment: &Segment,
         chunk: Chunk,
         leaves: &RangeSet,
-        kind: PullKind,
+        read_ahead: Range<u64>,
     ) -> Option<(Arc<CachedBlock>, bytes::Bytes)> {
         let request = BlockRequest {
             segment: chunk.segment,
@@ -405,18 +404,25 @@ impl Cache {
         if !pause.is_zero() {
             sleep(pause).await;
         }
-        let (holders, version) = (&self.holders, segment.version);
-        for address in holders.order_replicas(&segment.addresses, &request) {
-            let pull = holders.pull_block(address, version, request.clone(), kind.clone());
-            let Ok(payload) = pull.await else {
+        let sources = order_replicas(&segment.sources, &request);
+        let pull = Pull {
+            read_ahead,
+            ..Pull::new(segment.version, vec![request])
+        };
+        let mut fetch = self.pool.create_fetch(Lane::Direct, pull, sources);
+        loop {
+            let (source, mut response) = fetch.next_response().await.ok()?;
+            let served = response.blocks.pop()?;
+            if served.outcome != BlockOutcome::Complete {
                 continue;
-            };
-            match CachedBlock::verify(&segment.record, leaves, &payload) {
-                Ok(block) => return Some((block, payload)),
-                Err(_) => holders.report_corruption(address, version, request.clone()),
             }
+            if let Ok(block) = CachedBlock::verify(&segment.record, leaves, &served.payload) {
+                fetch.record_delivery(source);
+                self.pool.report_verified_block(source);
+                return Some((block, served.payload));
+            }
+            drop((self.pool).report_failed_proof(source, segment.version, None, served.request));
         }
-        None
     }
 
     /// Runs a blocking `operation` of the store, if there is one.

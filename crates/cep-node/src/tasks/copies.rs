@@ -8,10 +8,9 @@ use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
 use cep_messages::replication::{CopyAction, CopyReport, CopyTask, ReplicationCall};
 use cep_session::{Error, ErrorKind, catalog};
 use cep_store::holder::{SkippedCopies, StagedCopies};
-use tokio::runtime::Handle;
 use tokio::time::sleep;
 
-use super::{BlockFetcher, ProgressClock, RETRY_DELAY, TaskRunner, borrow_records};
+use super::{ProgressClock, RETRY_DELAY, TaskRunner, borrow_records};
 
 impl TaskRunner {
     pub(super) async fn run_copy_task(
@@ -136,28 +135,18 @@ impl TaskRunner {
         processed_bytes: Arc<AtomicU64>,
     ) -> Result<StagedCopies, Error> {
         let page = catalog::fetch_segment_records(&self.client, version, segments).await?;
-        let (store, endpoint) = (self.store.clone(), self.endpoint.clone());
-        let (runtime, limiter) = (Handle::current(), self.download_limiter.clone());
-        let blocked_sources = self.blocked_sources.clone();
+        let (store, page) = (self.store.clone(), Arc::new(page));
+        let fetcher = self.create_fetcher(page.clone());
         self.run_disk_operation(
             self.staging_lock.clone().lock_owned(),
             &self.staging_clock,
             move |exclusive| {
-                let create_fetcher = || {
-                    BlockFetcher::new(
-                        endpoint.clone(),
-                        runtime.clone(),
-                        limiter.clone(),
-                        blocked_sources.clone(),
-                        &page,
-                    )
-                };
                 store.stage_copies(
                     exclusive,
                     &borrow_records(&page),
                     &sources,
                     &shared_segments,
-                    create_fetcher,
+                    || fetcher.clone(),
                     &processed_bytes,
                 )
             },

@@ -18,16 +18,16 @@ use cep_layout::{NodeId, RangeSet, RecordCursor, Selection, SelectionItem, Versi
 use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
 use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
+use cep_peer::internal::Pool;
 use cep_session::{Error, ErrorKind, SchedulerClient, catalog, wait_unless_stalled};
 use cep_store::holder::{HolderError, HolderStore, HolderWriter, ProgressClock, SealedRecords};
-use cep_transport::{Endpoint, RateLimiter};
+use cep_transport::RateLimiter;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
-use super::fetcher::{BlockFetcher, BlockedSources};
+use super::fetcher::BlockFetcher;
 
 /// The delay after a failed poll or reconciliation.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -35,7 +35,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The state that the loops share.
 pub(super) struct TaskRunner {
     client: SchedulerClient,
-    endpoint: Endpoint,
+    pool: Pool,
     node: NodeId,
     store: Arc<HolderStore>,
     /// An operation that has timed out keeps the lock until its disk answers.
@@ -47,7 +47,6 @@ pub(super) struct TaskRunner {
     /// Keeps a reconciliation from releasing a version ID that another one has just freed.
     reconciliation_lock: tokio::sync::Mutex<()>,
     download_limiter: RateLimiter,
-    blocked_sources: BlockedSources,
     disk_timeout: Duration,
     /// The tasks that are queued or running, each with the bytes that it has checked or downloaded.
     running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
@@ -60,7 +59,7 @@ pub(super) struct TaskRunner {
 impl TaskRunner {
     pub(super) fn new(
         client: SchedulerClient,
-        endpoint: Endpoint,
+        pool: Pool,
         node: NodeId,
         store: Arc<HolderStore>,
         disk_timeout: Duration,
@@ -68,7 +67,7 @@ impl TaskRunner {
     ) -> Self {
         Self {
             client,
-            endpoint,
+            pool,
             node,
             writer: Arc::new(HolderWriter::new(store.clone()).into()),
             writer_clock: ProgressClock::start(),
@@ -76,7 +75,6 @@ impl TaskRunner {
             staging_clock: ProgressClock::start(),
             reconciliation_lock: tokio::sync::Mutex::default(),
             download_limiter: RateLimiter::new(download_limit),
-            blocked_sources: BlockedSources::default(),
             disk_timeout,
             store,
             running: Mutex::default(),
@@ -350,22 +348,20 @@ impl TaskRunner {
         let names = self
             .write(move |writer| writer.list_staged_files(publication))
             .await?;
-        let page = self.fetch_file_records(version, &names).await?;
-        let mut fetcher = BlockFetcher::new(
-            self.endpoint.clone(),
-            Handle::current(),
-            self.download_limiter.clone(),
-            self.blocked_sources.clone(),
-            &page,
-        );
+        let page = Arc::new(self.fetch_file_records(version, &names).await?);
+        let mut fetcher = self.create_fetcher(page.clone());
         self.write(move |writer| {
-            writer.add_replica(publication, &borrow_records(&page), &mut |holder, block| {
-                let index =
-                    (page.segments).binary_search_by_key(&block.segment, |record| record.id);
-                fetcher.fetch_block(holder, &page.segments[index.ok()?], block)
-            })
+            writer.add_replica(
+                publication,
+                &borrow_records(&page),
+                &mut |holders, block| fetcher.fetch_block(holders, block),
+            )
         })
         .await
+    }
+
+    fn create_fetcher(&self, records: Arc<RecordPage>) -> BlockFetcher {
+        BlockFetcher::new(self.pool.clone(), self.download_limiter.clone(), records)
     }
 
     /// Runs a blocking operation of the writer. Fails if it or an earlier one is blocked.

@@ -1,12 +1,12 @@
 //! Pulls a small selection from its holders without the scheduler, and verifies it.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cep_core::source_choice::SILENCE_TIMEOUT;
 use cep_layout::{Extent, Hash, LEAF_BYTES, RangeSet};
-use cep_messages::pull::BlockRequest;
+use cep_messages::pull::{BlockOutcome, BlockRequest, Pull};
 use cep_proof::{Anchors, Block, ProofError, Tree, get_leaf_bytes};
 use cep_session::resume_panic;
 use futures_util::StreamExt;
@@ -16,10 +16,10 @@ use rustc_hash::FxHashSet;
 use tokio::time::{Instant, timeout_at};
 
 use super::buffers::BufferCache;
-use super::connection::{PullKind, Refusal, STALL_TIMEOUT};
-use super::holders::{Answer, HolderPool, MAX_CONNECTION_COUNT};
 use super::locations::LocatedSegment;
 use super::packed::{FileSelection, LocatedRead};
+use super::statistics::SharedStatistics;
+use crate::pool::{Fetch, Lane, Pool, Refusal, order_replicas};
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
@@ -33,13 +33,15 @@ const MIN_OFFLOADED_BYTES: usize = 384 << 10;
 /// The leaves of a selection that are expanded at once.
 const WINDOW_LEAF_COUNT: u64 = 1 << 14;
 /// The limit of the replicas that are tried for one block.
-const MAX_ATTEMPT_COUNT: usize = 3;
+const MAX_REPLICA_COUNT: usize = 8;
+/// A batch with more holders than this is left to the scheduler, which connects to fewer at a time.
+const MAX_HOLDER_COUNT: usize = 128;
 /// How long the other blocks may take once one of them has failed at all of its holders.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
-/// The longest time from a block's first stall to the end of its attempt. Any earlier time was
-/// spent on receiving. One of the stalls can be that of a cache.
-pub(super) const MAX_FAILURE_DURATION: Duration = STALL_TIMEOUT
-    .saturating_mul(MAX_ATTEMPT_COUNT as u32 + 1)
+/// The longest time from a block's first silence to the end of its attempt, with that of a cache and
+/// the delays before other replicas are asked. Any earlier time was spent on receiving.
+pub(super) const MAX_FAILURE_DURATION: Duration = SILENCE_TIMEOUT
+    .saturating_mul(4)
     .saturating_add(DRAIN_TIMEOUT);
 
 /// What has arrived of one [`FileSelection`].
@@ -102,12 +104,17 @@ impl<'a> DirectFetch<'a> {
     }
 
     /// Makes one attempt for each missing block, and returns whether none remains. Cancel-safe.
-    pub async fn fetch_missing(&mut self, holders: &HolderPool) -> bool {
+    pub async fn fetch_missing(&mut self, pool: &Pool, statistics: &SharedStatistics) -> bool {
         let (files, mut fetches) = (self.files, FuturesUnordered::new());
         for (index, block) in self.blocks.iter().enumerate() {
             if self.outcomes[index] != Some(Ok(())) {
                 let file = &files[block.file_index];
-                fetches.push(async move { (index, fetch_block(holders, file, block).await) });
+                fetches.push(async move {
+                    let mut fetch = create_fetch(pool, file, block);
+                    let result = fetch_block(pool, &mut fetch, file, block).await;
+                    statistics.lock().record_direct_pulls(fetch.counts);
+                    (index, result)
+                });
             }
         }
         let mut deadline = None;
@@ -127,8 +134,7 @@ impl<'a> DirectFetch<'a> {
 
     /// Returns whether holders have answered, and none of the blocks has failed.
     pub fn is_only_delayed(&self) -> bool {
-        self.outcomes.iter().any(Option::is_some)
-            && !self.outcomes.contains(&Some(Err(Refusal::Failed)))
+        self.outcomes.iter().any(Option::is_some) && !self.outcomes.iter().copied().any(has_failed)
     }
 
     /// Returns what has arrived of each of the files.
@@ -144,7 +150,7 @@ impl<'a> DirectFetch<'a> {
                 let file = &mut received[block.file_index];
                 let offsets = get_leaf_bytes(block.request.leaves.bounds().unwrap_or_default());
                 file.missing_offsets.insert(offsets.clone());
-                if outcome == Some(Err(Refusal::Failed)) {
+                if has_failed(outcome) {
                     file.failed_blocks.push((block.segment_index, offsets));
                 }
             }
@@ -153,11 +159,15 @@ impl<'a> DirectFetch<'a> {
     }
 }
 
+fn has_failed(outcome: Option<Result<(), Refusal>>) -> bool {
+    matches!(outcome, Some(Err(Refusal::Silent | Refusal::Exhausted)))
+}
+
 /// Cuts `files` into blocks. Returns `None` if they need too many leaves or connections, or if
 /// their segments do not cover them.
 fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
     let mut blocks = Vec::new();
-    let mut addresses = FxHashSet::default();
+    let mut sources = FxHashSet::default();
     let mut remaining_leaf_count = MAX_DIRECT_BYTES / LEAF_BYTES;
     for (file_index, file) in files.iter().enumerate() {
         let mut covered_bytes = 0;
@@ -174,7 +184,7 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
                 window.iter().for_each(|run| leaves.push(run));
             }
             covered_bytes += selected.byte_count();
-            addresses.extend(segment.addresses.iter().copied());
+            sources.extend(segment.sources.iter().copied());
             blocks.extend(
                 split_leaves(&leaves, (1 << file.location.line_shift) / LEAF_BYTES)
                     .into_iter()
@@ -190,7 +200,7 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
                     }),
             );
         }
-        if covered_bytes != file.extent.byte_count() || addresses.len() > MAX_CONNECTION_COUNT {
+        if covered_bytes != file.extent.byte_count() || sources.len() > MAX_HOLDER_COUNT {
             return None;
         }
     }
@@ -218,65 +228,43 @@ fn split_leaves(leaves: &RangeSet, line_leaf_count: u64) -> Vec<RangeSet> {
     blocks
 }
 
-/// Tries the holders of `block` in turn, and the first cache to which one of them refers.
+fn create_fetch(pool: &Pool, file: &FileSelection, block: &PlannedBlock<'_>) -> Fetch {
+    let pull = Pull {
+        is_optional: true,
+        is_referable: true,
+        ..Pull::new(file.location.version, vec![block.request.clone()])
+    };
+    let sources = order_replicas(&block.segment.sources, &block.request);
+    pool.create_fetch(Lane::Direct, pull, sources.take(MAX_REPLICA_COUNT))
+}
+
+/// Returns the first response of `fetch` that has all of `block`, and is intact.
 async fn fetch_block(
-    holders: &HolderPool,
+    pool: &Pool,
+    fetch: &mut Fetch,
     file: &FileSelection,
     block: &PlannedBlock<'_>,
 ) -> Result<BlockData, Refusal> {
-    let (version, request) = (file.location.version, &block.request);
-    let addresses = holders.order_replicas(&block.segment.addresses, request);
-    let (mut refusal, mut kind) = (Refusal::Failed, PullKind::Referable);
-    for address in addresses.into_iter().take(MAX_ATTEMPT_COUNT) {
-        let answer = holders.request_block(address, version, request.clone(), kind.clone());
-        let result = match answer.await {
-            Ok(Answer::Payload(payload)) => Ok(payload),
-            Ok(Answer::Referral(cache)) => {
-                if let Some(cache) = cache
-                    && let Some(result) = fetch_cached_block(holders, cache, file, block).await
-                {
-                    return result;
-                }
-                kind = PullKind::Published;
-                holders
-                    .pull_block(address, version, request.clone(), kind.clone())
-                    .await
-            }
-            Err(refusal) => Err(refusal),
-        };
-        let Ok(payload) = result.inspect_err(|&other| refusal = refusal.min(other)) else {
+    loop {
+        let (source, mut response) = fetch.next_response().await?;
+        let Some(served) =
+            (response.blocks).pop_if(|served| served.outcome == BlockOutcome::Complete)
+        else {
             continue;
         };
-        match verify_block(block, payload).await {
-            Ok(data) => return Ok(data),
+        match verify_block(block, served.payload).await {
+            Ok(data) => {
+                fetch.record_delivery(source);
+                pool.report_verified_block(source);
+                return Ok(data);
+            }
             Err(error) => {
-                let segment = request.segment;
+                let (segment, address) = (block.request.segment, source.address);
                 tracing::warn!("a block of segment {segment} from {address} is corrupt: {error}");
-                holders.report_corruption(address, version, request.clone());
+                let (version, peer) = (file.location.version, response.peer);
+                drop(pool.report_failed_proof(source, version, peer, served.request));
             }
         }
-    }
-    Err(refusal)
-}
-
-/// Returns `None` if the block is left to its holders. A busy cache leaves it to the scheduler.
-async fn fetch_cached_block(
-    holders: &HolderPool,
-    cache: SocketAddr,
-    file: &FileSelection,
-    block: &PlannedBlock<'_>,
-) -> Option<Result<BlockData, Refusal>> {
-    if holders.has_failed(cache) {
-        return None;
-    }
-    let (version, request) = (file.location.version, block.request.clone());
-    match holders
-        .pull_block(cache, version, request, PullKind::Cached)
-        .await
-    {
-        Ok(payload) => verify_block(block, payload).await.ok().map(Ok),
-        Err(Refusal::Busy) => Some(Err(Refusal::Busy)),
-        Err(Refusal::Failed) => None,
     }
 }
 

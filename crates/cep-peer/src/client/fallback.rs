@@ -3,13 +3,13 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use cep_core::source_choice::BUSY_DELAY;
 use cep_layout::VersionName;
 use cep_session::{Error, ErrorKind};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use super::direct::DirectFetch;
-use super::holders::RETRY_DELAY;
 use super::losses::PendingRead;
 use super::packed::unite_reads;
 use super::read::{FailurePolicy, take_received};
@@ -39,11 +39,11 @@ impl ClientState {
         let outcome = loop {
             let repeat_pulls = async {
                 loop {
-                    sleep(RETRY_DELAY.mul_f64(rand::random_range(1.0..2.0))).await;
+                    sleep(BUSY_DELAY.mul_f64(rand::random_range(1.0..2.0))).await;
                     if !self.scheduler.has_leader() {
                         let plan = || DirectFetch::plan(&self.buffers, &files);
                         if let Some(fetch) = fetch.get_or_insert_with(plan)
-                            && fetch.fetch_missing(&self.holders).await
+                            && fetch.fetch_missing(&self.pool, &self.statistics).await
                         {
                             return;
                         }
@@ -97,7 +97,7 @@ impl ClientState {
         };
         for (read, result) in pending.iter().zip(&results) {
             if let Err(ClientError::Unavailable { ranges, .. }) = result {
-                self.record_loss(read, ranges);
+                self.record_loss(read, ranges, self.pool.get_origin().elapsed());
             }
         }
         results

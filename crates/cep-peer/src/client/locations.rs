@@ -4,11 +4,11 @@
 //! of date. A read that fails at its holders marks its files as stale. Their locations stay in use
 //! until a leader has replaced them.
 
-use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::source_choice::Source;
 use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
 use cep_messages::cache::get_line_shift;
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::ClientError;
+use crate::pool::list_sources;
 use crate::transfer::Holders;
 
 /// The limit of the cached paths, including those that do not exist.
@@ -45,14 +46,14 @@ impl Location {
         (self.version, &self.entry.path) == (other.version, &other.entry.path)
             && left
                 .zip(right)
-                .all(|(left, right)| left.addresses == right.addresses)
+                .all(|(left, right)| left.sources == right.sources)
     }
 }
 
-/// A segment and the addresses of its holders.
+/// A segment and its holders.
 pub(super) struct LocatedSegment {
     pub record: SegmentRecord,
-    pub addresses: Vec<SocketAddr>,
+    pub sources: Vec<Source>,
 }
 
 /// The location of a path, or `None` if the version has no such path.
@@ -246,11 +247,7 @@ fn build_location(entry: PathEntry, records: &RecordPage, holders: Arc<Holders>)
         .iter()
         .take_while(|record| entry.length.is_some() && record.file == file)
         .map(|record| LocatedSegment {
-            addresses: record
-                .holders
-                .iter()
-                .filter_map(|node| Some(records.holders.get(node)?.address))
-                .collect(),
+            sources: list_sources(&record.holders, &records.holders),
             record: record.clone(),
         });
     Location {

@@ -1,18 +1,16 @@
 //! Remembers confirmed losses, so that consecutive reads do not each wait for their own report.
 //!
 //! A remembered loss fails a read only together with new evidence: the read's own direct pulls have
-//! failed, the leader names the same holders, and none of the silent ones answers a ping.
+//! failed, the leader names the same holders, and none of the failing ones answers a ping.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use cep_core::monitor::{SUSPICION_TIMEOUT, UnavailableReason};
+use cep_core::monitor::{HolderMonitor, SUSPICION_TIMEOUT, UnavailableReason};
+use cep_core::source_choice::Source;
 use cep_core::worker::UnavailableExtent;
 use cep_layout::{RequestLayout, VersionName};
-use cep_messages::pull::ProbeReply;
-use cep_transport::send_ping;
 use futures_util::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -24,8 +22,6 @@ use super::packed::LocatedRead;
 use super::{ClientError, ClientState};
 use crate::UnavailableRanges;
 
-/// How long a confirmed loss is remembered. Reads that it fails do not prolong that.
-pub(super) const LOSS_LIFETIME: Duration = SUSPICION_TIMEOUT;
 /// The limit of the remembered reads.
 const MAX_LOSS_COUNT: usize = 1024;
 /// How long a read waits for a holder that may have returned since its last failed pull.
@@ -46,39 +42,47 @@ impl PendingRead {
         let indexes = self.failed_segments.iter();
         indexes.map(|&index| &self.read.location.segments[index])
     }
+
+    /// Returns the holders of the failed segments that `monitor` knows to have lost their leases.
+    fn list_lost_holders(&self, monitor: &HolderMonitor, now: Duration) -> Vec<Source> {
+        let sources = self
+            .iter_failed_segments()
+            .flat_map(|segment| &segment.sources);
+        let lost = sources.filter(|source| get_loss_time(monitor, now, source).is_some());
+        lost.copied().collect()
+    }
+}
+
+fn get_loss_time(monitor: &HolderMonitor, now: Duration, source: &Source) -> Option<Duration> {
+    monitor.get_loss_time(now, source.holder?)
 }
 
 /// A read that has failed with a confirmed loss of `ranges`.
 struct Loss {
     read: LocatedRead,
     ranges: UnavailableRanges,
-    silent_holders: Vec<SocketAddr>,
-    confirmed_at: Instant,
+    /// Its holders whose leases had expired. The others have said that they lack the bytes.
+    lost_holders: Vec<Source>,
+    /// On the pool's clock. Reads that the loss fails do not advance it.
+    confirmed_at: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct Losses(Mutex<VecDeque<Loss>>);
 
 impl ClientState {
-    /// Remembers that a scheduled request has just confirmed the loss of `ranges` of `pending`.
-    pub(super) fn record_loss(&self, pending: &PendingRead, ranges: &UnavailableRanges) {
-        // Other ranges of the same holders have yet to be waited for.
-        let is_waiting = !self.peer.wait_limits.wait_for_holders.is_zero();
-        for segment in pending.iter_failed_segments().filter(|_| !is_waiting) {
-            let lost = ranges.intersect(pending.read.get_path(), &segment.record.extent);
-            if (lost.iter().next()).is_some_and(|range| range.reason == "unreachable") {
-                (segment.addresses.iter()).for_each(|&address| self.holders.mark_lost(address));
-            }
-        }
-        self.insert_loss(pending, ranges, Instant::now());
-    }
-
-    fn insert_loss(&self, pending: &PendingRead, ranges: &UnavailableRanges, time: Instant) {
+    /// Remembers that the loss of `ranges` of `pending` was confirmed at `confirmed_at`.
+    pub(super) fn record_loss(
+        &self,
+        pending: &PendingRead,
+        ranges: &UnavailableRanges,
+        confirmed_at: Duration,
+    ) {
         let loss = Loss {
             read: pending.read.clone(),
             ranges: ranges.clone(),
-            silent_holders: self.list_silent_holders(pending),
-            confirmed_at: time,
+            lost_holders: self.list_lost_holders(pending),
+            confirmed_at,
         };
         let mut losses = self.losses.0.lock();
         losses.push_front(loss);
@@ -98,8 +102,12 @@ impl ClientState {
 
     fn find_ranges(&self, pending: &PendingRead) -> Option<UnavailableRanges> {
         let (read, path) = (&pending.read, pending.read.get_path());
+        let (now, lost_holders) = (
+            self.pool.get_origin().elapsed(),
+            self.list_lost_holders(pending),
+        );
         let mut losses = self.losses.0.lock();
-        losses.retain(|loss| loss.confirmed_at.elapsed() < LOSS_LIFETIME);
+        losses.retain(|loss| now < loss.confirmed_at + SUSPICION_TIMEOUT);
         let loss = losses.iter().find(|loss| {
             loss.read.location.is_equivalent(&read.location)
                 && loss.read.extent.covers(&read.extent)
@@ -107,10 +115,9 @@ impl ClientState {
         let ranges = loss.ranges.intersect(path, &read.extent);
         let mut failed_bytes = 0;
         for segment in pending.iter_failed_segments() {
-            let fails_alike = |address: &SocketAddr| {
-                self.holders.is_silent(*address) == loss.silent_holders.contains(address)
-            };
-            if segment.addresses.iter().all(fails_alike) {
+            let fails_alike =
+                |source| lost_holders.contains(source) == loss.lost_holders.contains(source);
+            if segment.sources.iter().all(fails_alike) {
                 failed_bytes += ranges.intersect(path, &segment.record.extent).count_bytes();
             }
         }
@@ -126,7 +133,9 @@ impl ClientState {
         reads: &[PendingRead],
         unrelayed: oneshot::Receiver<Arc<RequestLayout>>,
     ) -> Option<Vec<ClientError>> {
-        let layout = unrelayed.await.ok()?;
+        // Other ranges of the same holders have yet to be waited for.
+        let is_waiting = !self.peer.wait_limits.wait_for_holders.is_zero();
+        let layout = unrelayed.await.ok().filter(|_| !is_waiting)?;
         let losses = reads
             .iter()
             .map(|read| self.find_lost_segments(&layout, read));
@@ -135,7 +144,7 @@ impl ClientState {
             return None;
         }
         let errors = reads.iter().zip(losses).map(|(read, (ranges, lost_at))| {
-            self.insert_loss(read, &ranges, lost_at);
+            self.record_loss(read, &ranges, lost_at);
             ClientError::unavailable(version, ranges)
         });
         Some(errors.collect())
@@ -146,13 +155,15 @@ impl ClientState {
         &self,
         layout: &RequestLayout,
         pending: &PendingRead,
-    ) -> Option<(UnavailableRanges, Instant)> {
-        let (mut extents, mut lost_at) = (Vec::new(), Instant::now());
-        for LocatedSegment { record, addresses } in pending.iter_failed_segments() {
-            let times = addresses
-                .iter()
-                .map(|&address| self.holders.get_loss_time(address));
-            lost_at = lost_at.min(times.min().flatten()?);
+    ) -> Option<(UnavailableRanges, Duration)> {
+        let (mut extents, mut lost_at) = (Vec::new(), Duration::MAX);
+        for LocatedSegment { record, sources } in pending.iter_failed_segments() {
+            lost_at = lost_at.min(self.pool.update_monitor(|monitor, now| {
+                let times = sources
+                    .iter()
+                    .map(|source| get_loss_time(monitor, now, source));
+                times.min().flatten()
+            })?);
             extents.push(UnavailableExtent {
                 file: record.file,
                 bytes: record.extent.intersect(&pending.read.extent).ok()?,
@@ -164,22 +175,23 @@ impl ClientState {
         (!ranges.is_empty()).then_some((ranges, lost_at))
     }
 
-    fn list_silent_holders(&self, pending: &PendingRead) -> Vec<SocketAddr> {
-        let segments = pending.iter_failed_segments();
-        let addresses = segments.flat_map(|segment| segment.addresses.iter().copied());
-        Vec::from_iter(addresses.filter(|&address| self.holders.is_silent(address)))
+    fn list_lost_holders(&self, pending: &PendingRead) -> Vec<Source> {
+        (self.pool).update_monitor(|monitor, now| pending.list_lost_holders(monitor, now))
     }
 
-    /// Returns whether a leader has the same holders for `reads`, and the silent ones stay so.
+    /// Returns whether a leader has the same holders for `reads`, and the lost ones stay so.
     async fn are_holders_unchanged(&self, version: &VersionName, reads: &[PendingRead]) -> bool {
-        let locations = reads.iter().map(|pending| &*pending.read.location);
-        let silent_holders = reads.iter().flat_map(|read| self.list_silent_holders(read));
-        let ping = |address| timeout(PING_TIMEOUT, send_ping::<ProbeReply>(address));
-        let (locations, pings) = (Vec::from_iter(locations), silent_holders.unique().map(ping));
-        let (is_current, replies) = tokio::join!(
+        let locations = Vec::from_iter(reads.iter().map(|pending| &*pending.read.location));
+        let list_lost = || {
+            let sources = reads.iter().flat_map(|read| self.list_lost_holders(read));
+            Vec::from_iter(sources.unique())
+        };
+        let lost = list_lost();
+        let ping = |&source| timeout(PING_TIMEOUT, self.pool.ping_holder(source));
+        let (is_current, _) = tokio::join!(
             self.locations.are_current(version, &locations),
-            join_all(pings)
+            join_all(lost.iter().map(ping))
         );
-        is_current && !replies.iter().any(|reply| matches!(reply, Ok(Ok(_))))
+        is_current && list_lost() == lost
     }
 }

@@ -4,11 +4,9 @@
 //! it is small. What remains becomes a [`scheduled`] request. See `journal/direct-reads.md`.
 
 mod buffers;
-mod connection;
 mod direct;
 mod error;
 mod fallback;
-mod holders;
 mod locations;
 mod losses;
 mod packed;
@@ -30,12 +28,11 @@ use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::pool::Pool;
 use crate::transfer::PriorWait;
 use crate::{Destination, GetRequest, PublishOptions, PublishSummary, Query, Summary, Transfer};
 use buffers::BufferCache;
-pub use connection::PullKind;
 pub use error::ClientError;
-pub use holders::HolderPool;
 use locations::Locations;
 use losses::Losses;
 use read::FailurePolicy;
@@ -45,7 +42,8 @@ pub use statistics::ReadStatistics;
 use statistics::SharedStatistics;
 pub use stream::ByteStream;
 
-/// A handle to one cluster. Clones share connections and caches.
+/// A handle to one cluster. Clones share caches, and all clients with one configuration and runtime
+/// share their connections to sources.
 ///
 /// Every byte that it returns has been verified against the version's checksums. Dropping a future
 /// cancels its operation.
@@ -74,7 +72,7 @@ struct ClientState {
     scheduler: SchedulerClient,
     locations: Locations,
     losses: Losses,
-    holders: HolderPool,
+    pool: Pool,
     buffers: BufferCache,
     /// Limits the direct reads. Each scheduled request has a limiter of its own.
     download_limiter: RateLimiter,
@@ -96,18 +94,24 @@ impl Client {
     /// Like [`Self::new`]. `peer` applies to each scheduled request, which relays while it runs.
     pub fn with_peer_options(config: Config, peer: PeerOptions) -> Result<Self, ClientError> {
         let endpoint = Endpoint::new(&config).map_err(Error::other)?;
-        let scheduler = SchedulerClient::with_endpoint(&config, endpoint.clone());
+        let scheduler = SchedulerClient::with_endpoint(&config, endpoint);
+        let pool = Pool::get_shared(&config, &scheduler);
         let statistics = SharedStatistics::default();
         Ok(Self(Arc::new(ClientState {
             locations: Locations::new(scheduler.clone()),
             losses: Losses::default(),
             buffers: BufferCache::default(),
-            holders: HolderPool::new(endpoint, statistics.clone()),
             download_limiter: RateLimiter::new(peer.download_limit),
-            scheduled: ScheduledReader::new(scheduler.clone(), peer.clone(), statistics.clone()),
+            scheduled: ScheduledReader::new(
+                scheduler.clone(),
+                pool.clone(),
+                peer.clone(),
+                statistics.clone(),
+            ),
             config,
             peer,
             scheduler,
+            pool,
             statistics,
         })))
     }
@@ -275,7 +279,12 @@ impl Client {
             destination,
             peer: self.0.peer.clone(),
         };
-        let mut transfer = Transfer::start_with(&self.0.scheduler, request, PriorWait::default());
+        let mut transfer = Transfer::start_with(
+            &self.0.scheduler,
+            &self.0.pool,
+            request,
+            PriorWait::default(),
+        );
         if transfer.take_reader().is_some() {
             return Err(Error::invalid("a stream needs a consumer; call `Client::stream`").into());
         }

@@ -182,14 +182,6 @@ impl ClientState {
         policy.check_results(&results)?;
         check_batch_size(located.iter().map(|(_, read)| read))?;
 
-        if policy == FailurePolicy::AbortWithoutFallback
-            && located
-                .iter()
-                .any(|(_, read)| self.has_silent_segment(read))
-        {
-            return Ok(Vec::new());
-        }
-
         let files = unite_reads(located.iter().map(|(_, read)| read))?;
         let mut pending = Vec::from_iter(located.into_iter().map(|(index, read)| PendingRead {
             index,
@@ -198,7 +190,7 @@ impl ClientState {
         }));
         let mut direct_bytes = 0;
         if let Some(mut fetch) = DirectFetch::plan(&self.buffers, &files) {
-            fetch.fetch_missing(&self.holders).await;
+            fetch.fetch_missing(&self.pool, &self.statistics).await;
             direct_bytes = take_received(fetch, &mut pending, &mut results);
         }
 
@@ -228,18 +220,6 @@ impl ClientState {
         Box::pin(self.complete_reads(version, pending, waited, policy, &mut results)).await?;
         policy.check_results(&results)?;
         Ok(results)
-    }
-
-    /// Returns whether all holders of some bytes of `read` have just failed to reply. Another wait
-    /// for them would delay the caller's next read, and so the report of their loss.
-    fn has_silent_segment(&self, read: &LocatedRead) -> bool {
-        let is_silent =
-            |&address: &_| self.holders.is_silent(address) && self.holders.has_failed(address);
-        read.location.segments.iter().any(|segment| {
-            segment.record.extent.overlaps(&read.extent.bounds())
-                && !segment.addresses.is_empty()
-                && segment.addresses.iter().all(is_silent)
-        })
     }
 
     /// Returns the pause that keeps direct reads of `byte_count` more bytes within their limit.

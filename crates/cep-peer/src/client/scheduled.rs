@@ -18,11 +18,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::ClientError;
 use super::direct::MAX_DIRECT_BYTES;
 use super::packed::{FileSelection, LocatedRead, extract_bytes, find_file_index, unite_reads};
-use super::partial::PartialDelivery;
+use super::partial::{ArrivalClock, PartialDelivery};
 use super::read::{FailurePolicy, IndexedResult, describe_cancellation};
 use super::split::StreamSplitter;
 use super::statistics::SharedStatistics;
 use super::stream::TransferGuard;
+use crate::pool::Pool;
 use crate::transfer::PriorWait;
 use crate::{
     Destination, GetRequest, Query, ReportState, StreamOptions, Summary, Transfer, TransferEvent,
@@ -41,8 +42,8 @@ const MAX_SHARED_PATTERN_COUNT: usize = 1 << 14;
 /// The limit of the runs of a shared request. The union of unrelated strides may list each of them.
 const MAX_SHARED_RUN_COUNT: u64 = 1 << 16;
 
-/// A request has one slot for this many descriptors of the process: those of its sources, its pings
-/// and the workers that it relays to.
+/// A request has one slot for this many descriptors of the process: its listener and the workers that
+/// it relays to need some of their own.
 const DESCRIPTORS_PER_SLOT: u64 = 256;
 /// How long a request collects reads while it waits for a slot. It then starts without one, because
 /// the other requests may be waiting for a lost holder.
@@ -90,6 +91,7 @@ struct OpenRequest {
 /// What every request needs.
 struct Submitter {
     scheduler: SchedulerClient,
+    pool: Pool,
     peer: PeerOptions,
     statistics: SharedStatistics,
     relay_budget: Arc<Semaphore>,
@@ -104,6 +106,7 @@ pub(super) struct ScheduledReader {
 impl ScheduledReader {
     pub fn new(
         scheduler: SchedulerClient,
+        pool: Pool,
         peer: PeerOptions,
         statistics: SharedStatistics,
     ) -> Self {
@@ -113,6 +116,7 @@ impl ScheduledReader {
         let submitter = Submitter {
             slots: Semaphore::new(descriptor_limit.div_ceil(DESCRIPTORS_PER_SLOT) as usize),
             scheduler,
+            pool,
             peer,
             statistics,
             relay_budget: Arc::new(Semaphore::new(RELAY_BUDGET_BYTES)),
@@ -144,13 +148,26 @@ impl ScheduledReader {
             is_shared: policy == FailurePolicy::AwaitFirst,
         };
         let (mut request, mut updates) = self.join_request(version, batch);
+        let mut arrivals = ArrivalClock::default();
         while !pending.is_empty() {
             let outcome = tokio::select! {
                 biased;
                 outcome = &mut request => Some(outcome),
                 Ok(()) = updates.changed() => None,
             };
-            let partial = updates.borrow_and_update().clone();
+            let mut partial = updates.borrow_and_update().clone();
+            // The bytes of other callers postpone nothing.
+            if let Some(partial) = partial.as_mut().filter(|partial| partial.is_postponable())
+                && outcome.is_none()
+                && arrivals.is_arriving(
+                    pending
+                        .iter()
+                        .map(|(_, read)| partial.count_held_bytes(read))
+                        .sum(),
+                )
+            {
+                partial.unavailable = UnavailableRanges::default();
+            }
             pending.retain(|(index, read)| {
                 let result = find_result(read, outcome.as_ref(), partial.as_ref());
                 result.map(|result| results[*index] = result).is_none()
@@ -204,7 +221,8 @@ impl ScheduledReader {
             Ok(())
         };
         let has_loss = |state: &Option<PartialDelivery>| {
-            (state.as_ref()).is_some_and(|state| !state.unavailable.is_empty())
+            (state.as_ref())
+                .is_some_and(|state| !state.unavailable.is_empty() && !state.is_postponable())
         };
         let follow = async {
             tokio::select! {
@@ -334,7 +352,12 @@ impl Submitter {
             peer: self.peer.clone(),
         };
         self.statistics.lock().scheduled_request_count += 1;
-        TransferGuard::new(Transfer::start_with(&self.scheduler, request, prior_wait))
+        TransferGuard::new(Transfer::start_with(
+            &self.scheduler,
+            &self.pool,
+            request,
+            prior_wait,
+        ))
     }
 
     async fn submit(
@@ -372,6 +395,7 @@ impl Submitter {
         partial: &watch::Sender<Option<PartialDelivery>>,
     ) -> Summary {
         let (mut previous, mut unavailable_at) = (Summary::default(), None);
+        let mut arrivals = ArrivalClock::default();
         loop {
             let event = transfer.next_event().await;
             let is_finished = matches!(event, TransferEvent::Finished(_));
@@ -382,6 +406,7 @@ impl Submitter {
             let is_due = |time: Instant| is_finished || time.elapsed() >= UNAVAILABLE_TIMEOUT;
             let has_loss =
                 unavailable_at.is_some_and(is_due) && summary.report_state != ReportState::Pending;
+            let is_arriving = arrivals.is_arriving(summary.received_bytes);
             partial.send_if_modified(|state| {
                 *state = transfer.get_store().map(|store| PartialDelivery {
                     store: store.clone(),
@@ -390,6 +415,7 @@ impl Submitter {
                         false => UnavailableRanges::default(),
                     },
                     is_confirmed: summary.report_state == ReportState::Confirmed,
+                    is_arriving,
                     delivers_early: is_shared || has_loss || summary.error.is_some(),
                     is_unrelayed: summary.is_unrelayed && summary.relayed_bytes == 0,
                 });

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::Summary;
+use crate::pool::FetchCounts;
 
 /// The totals of one client's reads, streams and downloads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReadStatistics {
-    /// The pulls that were sent directly to holders. One pull can serve many reads.
+    /// The pulls that holders and caches have answered directly. One pull can serve many reads.
     pub direct_pull_count: u64,
     /// The payload of their responses, including proofs and the rest of partly selected leaves.
     pub direct_wire_bytes: u64,
@@ -24,6 +25,12 @@ pub struct ReadStatistics {
 }
 
 impl ReadStatistics {
+    pub(super) fn record_direct_pulls(&mut self, counts: FetchCounts) {
+        self.direct_pull_count += counts.answered_pull_count;
+        self.direct_wire_bytes += counts.payload_bytes;
+        self.busy_pull_count += counts.busy_pull_count;
+    }
+
     /// Adds what a scheduled request has received between two of its summaries.
     pub(super) fn record_traffic(&mut self, previous: &Summary, current: &Summary) {
         self.scheduled_bytes += current

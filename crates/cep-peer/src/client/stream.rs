@@ -136,6 +136,7 @@ impl Client {
         while !sender.is_closed() {
             let mut transfer = TransferGuard::new(Transfer::start_monitor(
                 &self.0.scheduler,
+                &self.0.pool,
                 query.clone(),
                 self.0.peer.clone(),
             ));
@@ -173,7 +174,12 @@ impl Client {
             destination: Destination::Stream(options),
             peer: self.0.peer.clone(),
         };
-        Transfer::start_with(&self.0.scheduler, request, PriorWait::default())
+        Transfer::start_with(
+            &self.0.scheduler,
+            &self.0.pool,
+            request,
+            PriorWait::default(),
+        )
     }
 }
 

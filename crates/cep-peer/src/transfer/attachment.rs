@@ -8,9 +8,7 @@ use cep_messages::dispatch::WorkerCommand;
 use cep_messages::session::{Registration, Report};
 use cep_server::RangeServer;
 use cep_server::RelayOrigin;
-use cep_session::{
-    Error, ErrorKind, LivenessWatcher, SchedulerClient, Session, SessionEnd, SessionEvent, catalog,
-};
+use cep_session::{Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
@@ -43,7 +41,6 @@ pub struct Attachment {
     server: Option<RangeServer>,
     selection: Arc<Selection>,
     refresh: JoinSet<Option<RecordPage>>,
-    liveness: LivenessWatcher,
 }
 
 impl Attachment {
@@ -54,7 +51,6 @@ impl Attachment {
         (receiver, events): (Arc<Receiver>, mpsc::UnboundedReceiver<ReceiverEvent>),
         server: Option<RangeServer>,
     ) -> Self {
-        let liveness = LivenessWatcher::new(client.clone());
         let mut attachment = Self {
             receiver,
             session: client.open_session(registration),
@@ -64,7 +60,6 @@ impl Attachment {
             selection: query.layout.selection().clone(),
             holders: query.holders.clone(),
             refresh: JoinSet::new(),
-            liveness,
             held_segments: HeldSegments::default(),
             is_unrelayed: false,
         };
@@ -86,10 +81,6 @@ impl Attachment {
                 biased;
                 Some(event) = self.events.recv() => self.handle_receiver_event(event),
                 event = self.session.next_event() => self.handle_session_event(event),
-                Some(reply) = self.liveness.replies.recv() => {
-                    self.receiver.update_monitor(|monitor, now| monitor.handle_liveness(now, &reply));
-                    None
-                }
                 Some(records) = self.refresh.join_next() => {
                     records.ok().flatten().map(|records| self.update_holders(records))
                 }
@@ -114,7 +105,6 @@ impl Attachment {
         match event {
             ReceiverEvent::Report(report) => self.session.send(Report::Worker(report)),
             ReceiverEvent::ChecksumFailure => self.session.send(Report::ChecksumFailures(1)),
-            ReceiverEvent::QueryLiveness(query) => self.liveness.send_query(&query),
             ReceiverEvent::RefreshHolders => self.refresh_holders(),
             ReceiverEvent::AnnounceUnavailable => return Some(AttachmentEvent::UnavailableChanged),
             ReceiverEvent::Wake => return Some(AttachmentEvent::Advanced),

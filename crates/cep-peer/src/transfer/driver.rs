@@ -23,6 +23,7 @@ use super::{
     Attachment, AttachmentEvent, Destination, GetRequest, Stall, StartupWait, StoreCell, Summary,
     TransferEvent, UnavailableRanges, resume_panic, run_blocking, startup,
 };
+use crate::pool::Pool;
 use crate::pull::Receiver;
 
 /// The interval of syncs and progress events. Received bytes are durable within a second.
@@ -111,7 +112,7 @@ pub(super) enum StopReason {
 
 /// Runs a transfer until `stop`. Returns its final state.
 pub(super) async fn run_transfer(
-    client: Result<SchedulerClient, Error>,
+    client: Result<(SchedulerClient, Pool), Error>,
     request: GetRequest,
     prior_wait: StartupWait,
     events: mpsc::UnboundedSender<TransferEvent>,

@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::pool::Pool;
 pub use attachment::{Attachment, AttachmentEvent};
 pub use holders::Holders;
 pub use request::{Destination, Query, ResolvedQuery};
@@ -132,6 +133,7 @@ impl Transfer {
     /// `titles` of its selection file.
     pub fn start_with_titles(config: &Config, request: GetRequest, titles: Vec<String>) -> Self {
         let client = (request.check_window()).and_then(|()| SchedulerClient::new(config));
+        let client = client.map(|client| (client.clone(), Pool::get_shared(config, &client)));
         Self::spawn(
             client,
             request,
@@ -142,14 +144,17 @@ impl Transfer {
         )
     }
 
-    /// Like [`Self::start`], for a caller that has a `client` of the cluster, and may have been
+    /// Like [`Self::start`], for a caller that has a `client` and a `pool`, and may have been
     /// waiting for the same bytes.
     pub(crate) fn start_with(
         client: &SchedulerClient,
+        pool: &Pool,
         request: GetRequest,
         prior_wait: PriorWait,
     ) -> Self {
-        let client = request.check_window().map(|()| client.clone());
+        let client = request
+            .check_window()
+            .map(|()| (client.clone(), pool.clone()));
         let prior_wait = StartupWait {
             titles: Vec::new(),
             waited: prior_wait.started_at.elapsed(),
@@ -158,7 +163,12 @@ impl Transfer {
     }
 
     /// Starts a stream that stores no byte of `query`, and so reports the loss of any.
-    pub(crate) fn start_monitor(client: &SchedulerClient, query: Query, peer: PeerOptions) -> Self {
+    pub(crate) fn start_monitor(
+        client: &SchedulerClient,
+        pool: &Pool,
+        query: Query,
+        peer: PeerOptions,
+    ) -> Self {
         let destination = Destination::Stream(StreamOptions {
             window_bytes: 0,
             skip_bytes: 0,
@@ -168,11 +178,15 @@ impl Transfer {
             destination,
             peer,
         };
-        Self::spawn(Ok(client.clone()), request, StartupWait::default())
+        Self::spawn(
+            Ok((client.clone(), pool.clone())),
+            request,
+            StartupWait::default(),
+        )
     }
 
     fn spawn(
-        client: Result<SchedulerClient, Error>,
+        client: Result<(SchedulerClient, Pool), Error>,
         request: GetRequest,
         prior_wait: StartupWait,
     ) -> Self {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cep_core::monitor::SUSPICION_TIMEOUT;
 use cep_core::worker::Worker;
@@ -21,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
 use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell};
+use crate::pool::Pool;
 use crate::pull::Receiver;
 
 /// A request of this size gets more threads than the caller's one. A smaller one is over before
@@ -56,7 +57,7 @@ enum Opened {
 
 /// Returns none for a stream without any byte.
 pub(super) async fn start(
-    client: SchedulerClient,
+    (client, pool): (SchedulerClient, Pool),
     request: &GetRequest,
     prior_wait: &StartupWait,
     wait: &LeaderWait<'_>,
@@ -104,10 +105,10 @@ pub(super) async fn start(
     let (receiver, events) = Receiver::new(
         layout.clone(),
         store.clone(),
-        endpoint.clone(),
+        pool,
         runtime.clone(),
         request.peer.download_limit,
-        Instant::now() - wait.get_waited(),
+        wait.get_waited(),
     );
     receiver.update(|worker, _| match &request.destination {
         Destination::Stream(options) => {

@@ -163,17 +163,16 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
         mut blocks: Vec<SegmentGroups<'a>>,
         write_block: &impl Fn(usize, u64, &VerifiedBlock) -> Result<(), HolderError>,
     ) -> Result<Vec<SegmentGroups<'a>>, HolderError> {
-        // A source gets a second attempt after it has checked its copy.
-        let mut attempts = Vec::from_iter(self.sources.iter().rev().map(|&source| (source, true)));
-        while let Some((source, is_first_attempt)) = attempts.pop() {
-            let Some(last) = blocks.last() else { break };
+        let (mut sources, mut checked_sources) = (self.sources.to_vec(), BTreeSet::new());
+        while !sources.is_empty() && !blocks.is_empty() {
             let requests: Vec<_> = blocks.iter().map(SegmentGroups::create_request).collect();
-            let payloads = fetcher.fetch_blocks(source, requests.clone(), last.record);
+            let answer = fetcher.fetch_blocks(&sources, requests.clone());
             record_progress();
-            if payloads.is_none() {
-                self.unreachable_sources.lock().insert(source);
-            }
-            let (mut payloads, mut failed_request) = (payloads.iter().flatten(), None);
+            let Some((source, payloads)) = answer else {
+                self.unreachable_sources.lock().extend(sources);
+                break;
+            };
+            let (mut payloads, mut failed_request) = (payloads.iter(), None);
             for (groups, request) in std::mem::take(&mut blocks).into_iter().zip(&requests) {
                 let SegmentRecord { extent, root, .. } = groups.record;
                 let block = Block::new(
@@ -196,10 +195,16 @@ impl<F: FetchBlocks, C: Fn() -> F + Sync> Download<'_, C> {
                     _ => blocks.push(groups),
                 }
             }
-            // After one confirmed report, a holder verifies its other blocks by itself.
-            if let Some(request) = failed_request.filter(|_| is_first_attempt) {
-                fetcher.report_failed_proof(source, request);
-                attempts.push((source, false));
+            if blocks.len() < requests.len() {
+                fetcher.report_verified_block(source);
+            }
+            // A source gets a second attempt after it has checked its copy. After one confirmed
+            // report, it verifies its other blocks by itself.
+            match failed_request {
+                Some(request) if checked_sources.insert(source) => {
+                    fetcher.report_failed_proof(source, request);
+                }
+                _ => sources.retain(|&other| other != source),
             }
         }
         Ok(blocks)

@@ -31,8 +31,8 @@ const GROUPS_PER_PULL: usize = 64;
 /// The limit of the groups of a segment for which holders send only wrong bytes. Each costs two pulls.
 const MAX_WRONG_GROUP_COUNT: usize = 256;
 
-/// Returns the unverified payload of all leaves of a block from a holder, if it serves them.
-pub type FetchBlock<'a> = dyn FnMut(NodeId, &BlockRequest) -> Option<Vec<u8>> + 'a;
+/// Returns one of the holders that answers a pull of a block, and its unverified payload.
+pub type FetchBlock<'a> = dyn FnMut(&[NodeId], &BlockRequest) -> Option<(NodeId, Vec<u8>)> + 'a;
 
 /// What a bound segment lacks, and what it has outside its published file.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -144,8 +144,9 @@ impl Overlap<'_> {
         while let Some(groups) = pulls.pop() {
             let leaves = groups.iter().flat_map(|&group| self.select_leaves(group));
             let mut has_payload = false;
-            let block = pull_block(self.segment, leaves.collect(), &mut |holder, request| {
-                fetch_block(holder, request).inspect(|payload| has_payload |= !payload.is_empty())
+            let block = pull_block(self.segment, leaves.collect(), &mut |holders, request| {
+                fetch_block(holders, request)
+                    .inspect(|(_, payload)| has_payload |= !payload.is_empty())
             });
             // Holders with fragments or damage may serve the groups only together. One that serves
             // any of them sends a payload.
@@ -245,18 +246,20 @@ fn pull_block(
     let tree = Tree::new(&segment.extent);
     let block = Block::new(tree, &request.leaves, &request.anchors, &request.leaves);
     let block = block.expect("the leaves are few and belong to the segment");
-    segment.holders.iter().find_map(|&holder| {
-        let payload = fetch_block(holder, &request);
+    let mut holders = segment.holders.clone();
+    while !holders.is_empty() {
+        let (holder, payload) = fetch_block(&holders, &request)?;
         record_progress();
-        let verified = block
-            .verify(&segment.root, payload.as_ref()?, |_| None)
-            .ok()?;
-        Some(PulledBlock {
-            offsets: block.offsets().clone(),
-            data: verified.data.to_vec(),
-            hashes: verified.hashes,
-        })
-    })
+        if let Ok(verified) = block.verify(&segment.root, &payload, |_| None) {
+            return Some(PulledBlock {
+                offsets: block.offsets().clone(),
+                data: verified.data.to_vec(),
+                hashes: verified.hashes,
+            });
+        }
+        holders.retain(|&other| other != holder);
+    }
+    None
 }
 
 impl PulledBlock {

@@ -33,14 +33,16 @@ const MAX_RESERVED_BYTES: u64 = 1 << 30;
 
 /// A blocking client of the holders of one version.
 pub trait FetchBlocks {
-    /// Returns the unverified payload of each of `blocks` from `holder`, if it answers. The last
-    /// block belongs to `last_segment`.
+    /// Returns one of `holders`, which are in order of preference, and the unverified payload of each
+    /// of `blocks` from it. Returns `None` if none of them answers.
     fn fetch_blocks(
         &mut self,
-        holder: NodeId,
+        holders: &[NodeId],
         blocks: Vec<BlockRequest>,
-        last_segment: &SegmentRecord,
-    ) -> Option<Vec<bytes::Bytes>>;
+    ) -> Option<(NodeId, Vec<bytes::Bytes>)>;
+
+    /// Records that a block from `holder` has passed its proof.
+    fn report_verified_block(&mut self, _holder: NodeId) {}
 
     /// Waits until `holder` has checked its copy of `block`, which may repair its hashes.
     fn report_failed_proof(&mut self, holder: NodeId, block: &BlockRequest);

@@ -23,8 +23,8 @@ impl WorkerStore {
         Some(bytes)
     }
 
-    /// Returns `None` if `extent` is too complex to intersect with the request.
-    fn count_held_bytes(&self, file: FileId, extent: &Extent) -> Option<u64> {
+    /// Returns the held bytes of `extent`, or `None` if it is too complex to intersect with the request.
+    pub fn count_held_bytes(&self, file: FileId, extent: &Extent) -> Option<u64> {
         let mut byte_count = 0;
         for segment in self.get_file_segments(file) {
             let selected = self.layout.get_selected_extent(segment.id);

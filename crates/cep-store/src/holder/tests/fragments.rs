@@ -38,13 +38,14 @@ impl Pair {
         let staged = self
             .replica
             .stage(&self.replica.describe_source(patterns))?;
-        let mut fetch_block = |node, block: &BlockRequest| {
+        let mut fetch_block = |nodes: &[NodeId], block: &BlockRequest| {
+            let node = nodes[0];
             let mut payload = Vec::new();
             self.holder.store.read_block(VERSION, block, &mut payload);
             if node == NodeId(0) {
                 payload.fill(0);
             }
-            Some(payload)
+            Some((node, payload))
         };
         self.replica
             .writer
@@ -222,12 +223,13 @@ fn holders_that_serve_a_segment_only_together_verify_a_part() {
     let staged = replica
         .stage(&replica.describe_source(&["20000:80000"]))
         .unwrap();
-    let mut fetch_block = |node: NodeId, block: &BlockRequest| {
+    let mut fetch_block = |nodes: &[NodeId], block: &BlockRequest| {
+        let node = nodes[0];
         let mut payload = Vec::new();
         halves[node.0 as usize]
             .store
             .read_block(VERSION, block, &mut payload);
-        Some(payload)
+        Some((node, payload))
     };
 
     replica
@@ -378,9 +380,9 @@ fn holder_without_the_bytes_gets_no_pull_for_each_group() {
         .stage(&replica.describe_source(&["0:32768"]))
         .unwrap();
     let mut pull_count = 0;
-    let mut fetch_block = |_, _: &BlockRequest| {
+    let mut fetch_block = |nodes: &[NodeId], _: &BlockRequest| {
         pull_count += 1;
-        Some(Vec::new())
+        Some((nodes[0], Vec::new()))
     };
 
     let result = replica

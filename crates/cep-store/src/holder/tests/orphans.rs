@@ -15,16 +15,15 @@ impl FetchBlocks for LocalFetcher<'_> {
 
     fn fetch_blocks(
         &mut self,
-        _: NodeId,
+        holders: &[NodeId],
         blocks: Vec<BlockRequest>,
-        _: &SegmentRecord,
-    ) -> Option<Vec<bytes::Bytes>> {
+    ) -> Option<(NodeId, Vec<bytes::Bytes>)> {
         let read_payload = |block| {
             let mut payload = Vec::new();
             self.0.read_block(VERSION, block, &mut payload);
             payload.into()
         };
-        Some(blocks.iter().map(read_payload).collect())
+        Some((holders[0], blocks.iter().map(read_payload).collect()))
     }
 }
 

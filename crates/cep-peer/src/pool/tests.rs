@@ -1,0 +1,300 @@
+//! Runs a pool against a scripted source on loopback.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cep_core::monitor::ACKNOWLEDGEMENT_TIMEOUT;
+use cep_layout::NodeId;
+use cep_messages::pull::{BlockHeader, BlockOutcome, FromSource, MAX_PENDING_PULL_COUNT, ToSource};
+use cep_proof::Anchors;
+use cep_transport::credentials::{Authority, DEFAULT_VALIDITY};
+use cep_transport::{Connection, Endpoint, Role};
+use tokio::net::TcpListener;
+use tokio::time::sleep;
+
+use super::*;
+
+const NODE: NodeId = NodeId(7);
+
+struct Fixture {
+    pool: Pool,
+    listener: TcpListener,
+    endpoint: Endpoint,
+    config: Config,
+    authority: Authority,
+    /// It accepts nothing.
+    _scheduler: TcpListener,
+}
+
+struct Forwarder(mpsc::UnboundedSender<Event>);
+
+impl Handler for Forwarder {
+    fn handle_event(self: Arc<Self>, event: Event) {
+        if !matches!(event, Event::Activity) {
+            let _ = self.0.send(event);
+        }
+    }
+}
+
+struct Reader {
+    channel: Channel,
+    events: mpsc::UnboundedReceiver<Event>,
+}
+
+impl Reader {
+    /// Sends pull 1 for a leaf of `segment`.
+    fn send_pull(&self, segment: u32) {
+        let block = BlockRequest {
+            segment,
+            leaves: (0..1).into(),
+            anchors: Anchors::root(),
+        };
+        let pull = Pull {
+            id: 1,
+            ..Pull::new(VersionId(1), vec![block])
+        };
+        let is_parallel = false;
+        self.channel.send(Request::Pull { pull, is_parallel });
+    }
+
+    async fn expect_response(&mut self, segment: u32) {
+        let Some(Event::Response(response)) = self.events.recv().await else {
+            panic!("expected a response for segment {segment}");
+        };
+        let payloads = Vec::from_iter(response.blocks.iter().map(|block| &block.payload[..]));
+        assert_eq!((response.id, payloads), (1, vec![&[segment as u8][..]]));
+    }
+}
+
+impl Fixture {
+    async fn new() -> Self {
+        let bind = || TcpListener::bind("127.0.0.1:0");
+        let (scheduler, listener) = (bind().await.unwrap(), bind().await.unwrap());
+        let address = format!("a={}", scheduler.local_addr().unwrap());
+        let authority = Authority::generate(&[address.parse().unwrap()]).unwrap();
+        let config = authority.issue(Role::Node, "a", DEFAULT_VALIDITY).unwrap();
+        Self {
+            pool: Pool::get_shared(&config, &SchedulerClient::new(&config).unwrap()),
+            listener,
+            endpoint: Endpoint::new(&config).unwrap(),
+            config,
+            authority,
+            _scheduler: scheduler,
+        }
+    }
+
+    fn create_reader(&self, lane: Lane) -> Reader {
+        let (address, holder) = (self.listener.local_addr().unwrap(), Some(NODE));
+        let route = Route {
+            source: Source { address, holder },
+            lane,
+            runtime: Handle::current(),
+        };
+        let (sender, events) = mpsc::unbounded_channel();
+        let channel = self.pool.open_channel(route, Forwarder(sender));
+        Reader { channel, events }
+    }
+
+    async fn accept(&self) -> Connection {
+        let (socket, _) = self.listener.accept().await.unwrap();
+        self.endpoint.accept(socket, 1 << 20).await.unwrap()
+    }
+
+    fn is_failing(&self) -> bool {
+        (self.pool).update_monitor(|monitor, _| monitor.is_failing(NODE))
+    }
+}
+
+/// Returns the next request other than a probe.
+async fn read_request(connection: &mut Connection) -> Option<ToSource> {
+    loop {
+        match connection.reader.read().await {
+            Ok(ToSource::Probe) => {}
+            result => return result.ok(),
+        }
+    }
+}
+
+async fn read_pull(connection: &mut Connection) -> Pull {
+    match read_request(connection).await {
+        Some(ToSource::Pull(pull)) => pull,
+        request => panic!("expected a pull, got {request:?}"),
+    }
+}
+
+/// Answers each block with one byte, which is the ID of its segment.
+async fn answer_pull(connection: &mut Connection, pull: &Pull) {
+    let header = BlockHeader {
+        outcome: BlockOutcome::Complete,
+        payload_bytes: 1,
+    };
+    let message = FromSource::Blocks {
+        id: pull.id,
+        blocks: vec![header; pull.blocks.len()],
+        wait_us: 0,
+    };
+    let payload = Bytes::from_iter(pull.blocks.iter().map(|block| block.segment as u8));
+    (connection.writer.queue_with_payload(&message, payload)).unwrap();
+    connection.writer.flush().await.unwrap();
+}
+
+async fn serve_pull(connection: &mut Connection) {
+    let pull = read_pull(connection).await;
+    answer_pull(connection, &pull).await;
+}
+
+#[tokio::test]
+async fn readers_share_a_connection_and_one_that_leaves_cancels_only_its_own_pull() {
+    let fixture = Fixture::new().await;
+    let [first, mut second, mut third] = [(); 3].map(|()| fixture.create_reader(Lane::Bulk));
+    (1..)
+        .zip([&first, &second, &third])
+        .for_each(|(segment, reader)| reader.send_pull(segment));
+    let mut connection = fixture.accept().await;
+    let mut pulls = Vec::new();
+    for _ in 0..3 {
+        pulls.push(read_pull(&mut connection).await);
+    }
+
+    first.channel.disconnect();
+
+    let id = pulls[0].id;
+    assert_eq!(
+        read_request(&mut connection).await,
+        Some(ToSource::Cancel { id })
+    );
+    for index in [0, 2, 1] {
+        answer_pull(&mut connection, &pulls[index]).await;
+    }
+    third.expect_response(3).await;
+    second.expect_response(2).await;
+    second.channel.disconnect();
+    third.channel.disconnect();
+    assert_eq!(read_request(&mut connection).await, None);
+    assert!(!fixture.is_failing());
+}
+
+#[tokio::test]
+async fn direct_pulls_are_merged_and_do_not_wait_behind_bulk_pulls() {
+    let fixture = Fixture::new().await;
+    let bulk = fixture.create_reader(Lane::Bulk);
+    bulk.send_pull(9);
+    let _unanswered = fixture.accept().await;
+    let mut readers = [(); 2].map(|()| fixture.create_reader(Lane::Direct));
+    (1..)
+        .zip(&readers)
+        .for_each(|(segment, reader)| reader.send_pull(segment));
+
+    serve_pull(&mut fixture.accept().await).await;
+
+    for (segment, reader) in (1..).zip(&mut readers) {
+        reader.expect_response(segment).await;
+    }
+}
+
+#[tokio::test]
+async fn unanswered_pulls_of_other_readers_do_not_hold_up_a_pull() {
+    let fixture = Fixture::new().await;
+    let [waiting, mut other] = [(); 2].map(|()| fixture.create_reader(Lane::Bulk));
+    (0..MAX_PENDING_PULL_COUNT / 2).for_each(|_| waiting.send_pull(1));
+    let _full = fixture.accept().await;
+
+    other.send_pull(2);
+
+    serve_pull(&mut fixture.accept().await).await;
+    other.expect_response(2).await;
+}
+
+#[tokio::test]
+async fn pull_is_repeated_once_if_its_idle_connection_was_closed() {
+    let fixture = Fixture::new().await;
+    let mut reader = fixture.create_reader(Lane::Direct);
+    reader.send_pull(1);
+    let mut connection = fixture.accept().await;
+    serve_pull(&mut connection).await;
+    reader.expect_response(1).await;
+
+    reader.send_pull(2);
+    read_pull(&mut connection).await;
+    drop(connection);
+
+    let mut connection = fixture.accept().await;
+    assert_eq!(read_pull(&mut connection).await.blocks[0].segment, 2);
+    assert!(!fixture.is_failing());
+    drop(connection);
+    let event = reader.events.recv().await;
+    assert!(matches!(event, Some(Event::Failed { is_local: false })));
+    assert!(fixture.is_failing());
+}
+
+#[tokio::test]
+async fn stalled_connection_stays_until_another_one_delivers() {
+    let fixture = Fixture::new().await;
+    let mut reader = fixture.create_reader(Lane::Bulk);
+    reader.send_pull(1);
+    let mut stalled = fixture.accept().await;
+    read_pull(&mut stalled).await;
+    assert_eq!(stalled.reader.read().await.ok(), Some(ToSource::Probe));
+    sleep(ACKNOWLEDGEMENT_TIMEOUT).await;
+    reader.send_pull(2);
+    assert_eq!(read_pull(&mut stalled).await.blocks[0].segment, 2);
+
+    let mut tester = fixture.create_reader(Lane::Monitor);
+    tester.send_pull(3);
+    let mut connection = fixture.accept().await;
+    serve_pull(&mut connection).await;
+    tester.expect_response(3).await;
+
+    assert_eq!(read_request(&mut stalled).await, None);
+    for segment in [1, 2] {
+        serve_pull(&mut connection).await;
+        reader.expect_response(segment).await;
+    }
+}
+
+#[tokio::test]
+async fn answer_that_does_not_fit_its_pull_fails_the_connection() {
+    let create_answers = |id| {
+        let (blocks, caches) = (Vec::new(), Vec::new());
+        [
+            FromSource::Blocks {
+                id,
+                blocks,
+                wait_us: 0,
+            },
+            FromSource::Deferred { id: id + 1 },
+            FromSource::Busy { id },
+            FromSource::Referred { id, caches },
+            FromSource::WrongNode { id },
+            FromSource::Absences(Default::default()),
+        ]
+    };
+    for index in 0..create_answers(0).len() {
+        let fixture = Fixture::new().await;
+        let mut reader = fixture.create_reader(Lane::Bulk);
+        reader.send_pull(1);
+        let mut connection = fixture.accept().await;
+        let answers = create_answers(read_pull(&mut connection).await.id);
+        connection.writer.send(&answers[index]).await.unwrap();
+        let event = reader.events.recv().await;
+        assert!(matches!(event, Some(Event::Failed { .. })), "index={index}");
+    }
+}
+
+#[tokio::test]
+async fn pool_is_shared_by_one_credential_and_closes_with_its_last_handle() {
+    let fixture = Fixture::new().await;
+    let get_pool = |config| Pool::get_shared(config, &SchedulerClient::new(config).unwrap());
+    let other = (fixture.authority.issue(Role::Node, "b", DEFAULT_VALIDITY)).unwrap();
+    assert!(Arc::ptr_eq(&get_pool(&fixture.config).0, &fixture.pool.0));
+    assert!(!Arc::ptr_eq(&get_pool(&other).0, &fixture.pool.0));
+    let reader = fixture.create_reader(Lane::Direct);
+    reader.send_pull(1);
+    let mut connection = fixture.accept().await;
+    read_pull(&mut connection).await;
+
+    drop(fixture.pool);
+
+    let closure = tokio::time::timeout(Duration::from_secs(60), read_request(&mut connection));
+    assert_eq!(closure.await, Ok(None));
+}

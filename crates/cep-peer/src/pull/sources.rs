@@ -1,0 +1,182 @@
+//! A receiver's use of its sources: sends its pulls through the pool, and handles their events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::source_choice::Source;
+use cep_core::worker::{PathError, PlannedPull};
+use cep_layout::LEAF_BYTES;
+use cep_messages::cache::is_cache_peer;
+use cep_messages::pull::{BlockRequest, Pull};
+use tokio::time::timeout;
+use tokio_util::task::TaskTracker;
+
+use super::{Receiver, ReceiverState};
+use crate::pool::{Channel, Event, Handler, Lane, Request, Response, Route};
+use crate::source::select_read_ahead;
+
+/// The size from which a pull may go on a further connection. The window allows it from about 100 MB/s.
+const MIN_PARALLEL_PULL_BYTES: u64 = 1 << 20;
+/// How long a receiver waits for a source's check of a corrupt block before it pulls again.
+const CHECK_WAIT: Duration = Duration::from_secs(1);
+
+/// The channels to one address: for a node's files, and for its cache and stages. They fail together.
+#[derive(Default)]
+pub(super) struct SourceHandle {
+    channels: Vec<Channel>,
+    /// The responses that are being stored. Once it is closed, the events of the channels are ignored.
+    responses: TaskTracker,
+}
+
+impl SourceHandle {
+    pub fn cancel_pull(&self, id: u64) {
+        (self.channels.iter()).for_each(|channel| channel.cancel_pull(id));
+    }
+
+    /// Returns false if the source owes no answer.
+    pub fn send_probe(&self) -> bool {
+        let mut channels = self.channels.iter();
+        let waiting = channels.find(|channel| channel.has_requests());
+        waiting.inspect(|channel| channel.send_probe()).is_some()
+    }
+
+    pub fn disconnect(self) {
+        self.responses.close();
+        self.channels.into_iter().for_each(Channel::disconnect);
+    }
+}
+
+impl Receiver {
+    pub(super) fn send_pull(self: &Arc<Self>, state: &mut ReceiverState, planned: PlannedPull) {
+        let source = Source {
+            address: planned.address,
+            holder: planned.node,
+        };
+        let has_spare_thread = state.sources.len() < self.runtime.metrics().num_workers();
+        let SourceHandle {
+            channels,
+            responses,
+        } = state.sources.entry(source.address).or_default();
+        // The failure that is being handled ends this pull too.
+        if responses.is_closed() {
+            return;
+        }
+        let mut routes = channels.iter().map(Channel::get_route);
+        let index = routes.position(|route| route.source == source);
+        let index = index.unwrap_or_else(|| {
+            let route = Route {
+                source,
+                lane: Lane::Bulk,
+                runtime: self.runtime.clone(),
+            };
+            let handler = SourceHandler {
+                receiver: self.clone(),
+                source,
+                responses: responses.clone(),
+            };
+            channels.push(self.pool.open_channel(route, handler));
+            channels.len() - 1
+        });
+        let leaf_count: u64 = planned
+            .blocks
+            .iter()
+            .map(|block| block.leaves.count())
+            .sum();
+        channels[index].send(Request::Pull {
+            is_parallel: has_spare_thread && leaf_count * LEAF_BYTES >= MIN_PARALLEL_PULL_BYTES,
+            pull: self.prepare_pull(planned),
+        });
+    }
+
+    fn prepare_pull(&self, planned: PlannedPull) -> Pull {
+        // A cache passes the read-ahead on to the holder of the leaves that it lacks.
+        let may_need_disk = planned.node.is_some() || planned.source.is_some_and(is_cache_peer);
+        let last_block = planned.blocks.last().filter(|_| may_need_disk);
+        let read_ahead = last_block.map_or(0..0, |block| {
+            let selected = self.store.layout().get_selected_extent(block.segment);
+            select_read_ahead(selected, &block.leaves)
+        });
+        let blocks = planned.blocks.into_iter().map(|block| BlockRequest {
+            anchors: self.store.select_anchors(block.segment, &block.leaves),
+            segment: block.segment,
+            leaves: block.leaves,
+        });
+        Pull {
+            id: planned.id,
+            node: planned.node,
+            source: planned.source,
+            rank: planned.rank,
+            priority: planned.priority,
+            read_ahead,
+            ..Pull::new(self.version, blocks.collect())
+        }
+    }
+}
+
+struct SourceHandler {
+    receiver: Arc<Receiver>,
+    source: Source,
+    responses: TaskTracker,
+}
+
+impl Handler for SourceHandler {
+    fn handle_event(self: Arc<Self>, event: Event) {
+        let (receiver, address) = (&self.receiver, self.source.address);
+        match event {
+            Event::Activity => receiver.update(|worker, now| worker.handle_activity(now, address)),
+            Event::Deferred(id) => receiver.update(|worker, now| worker.handle_deferred(now, id)),
+            Event::ProbeReply => {
+                receiver.update(|worker, now| worker.handle_probe_reply(now, address));
+            }
+            Event::Response(response) => self.accept_response(response),
+            Event::Failed { is_local: true } => self.fail_source(PathError::Local, async {}),
+            Event::Failed { is_local: false } => self.fail_source(PathError::Rejection, async {}),
+            Event::Busy { .. } | Event::Referred(_) | Event::Absences(_) => {
+                unreachable!("the pool passes on only answers that fit their requests")
+            }
+        }
+    }
+}
+
+impl SourceHandler {
+    fn accept_response(self: Arc<Self>, response: Response) {
+        // The token precedes the check, so whoever closes `responses` later waits for it.
+        let token = self.responses.token();
+        if self.responses.is_closed() || !self.receiver.accept_response(response.id) {
+            return;
+        }
+        let (receiver, peer) = (self.receiver.clone(), response.peer);
+        receiver.start_storing(response.count_payload_bytes(), move || {
+            let (receiver, source, _token) = (&self.receiver, self.source, token);
+            if let Some(block) = receiver.store_response(source, response) {
+                let check =
+                    (receiver.pool).report_failed_proof(source, receiver.version, peer, block);
+                self.fail_source(PathError::FailedProof, async {
+                    let _ = timeout(CHECK_WAIT, check).await;
+                });
+            }
+        });
+    }
+
+    /// Ends all pulls of the address after `delay`, and after the delivery of each accepted response.
+    fn fail_source(&self, error: PathError, delay: impl Future<Output = ()> + Send + 'static) {
+        if !self.responses.close() {
+            return;
+        }
+        let (receiver, responses) = (self.receiver.clone(), self.responses.clone());
+        let address = self.source.address;
+        self.receiver.runtime.spawn(async move {
+            responses.wait().await;
+            delay.await;
+            receiver.update_state(|state, _| {
+                // The state machine may have replaced these channels already.
+                let current = state.sources.get(&address);
+                if current.is_some_and(|source| TaskTracker::ptr_eq(&source.responses, &responses))
+                {
+                    state.sources.remove(&address);
+                    state.worker.handle_source_failure(address, error);
+                }
+            });
+        });
+    }
+}
