@@ -34,3 +34,7 @@ capacity. A `--download-limit` is known, and bounds it. Requests that need sever
 
 **A wrong reason that a further case found.** 12 workers relayed the same bytes of a node that sent 1 MB/s. Those behind a relay received at the highest rate that they had
 ever seen, and were blamed on their own link. The search for a saturated source now follows the relays that are still pulling the same cell.
+
+**A wrong reference in the test.** It first compared each rate with the mean of the whole run, as the table does. One run with relays, on an overloaded machine, showed 0.96 to 1.13.
+Relays that fall behind and catch up would explain that, but the run had no record of it. The reference is now the workers' own JSON lines over the same 5 s.
+Four further runs with relays gave 0.97 to 1.03, while the true rate varied by up to 3%. d4e35c2 gives 1.20 to 1.70 for the shared node.

@@ -7,6 +7,7 @@ Expected: the total is within 10% of the bytes that arrive, and the finish time 
 no finish time, and does not blame its worker.
 """
 
+import itertools
 import signal
 import time
 
@@ -23,8 +24,22 @@ def start_requests(name, sizes, *node_options, prefix=()):
     return [cluster.start_get(f"{name}@v1", f"{name}-{index}", None, "a", "--range", text) for index, text in enumerate(ranges)]
 
 
-def check_shared_source(name, runs, total_bytes, kills_leader=False):
-    started_at, samples = time.monotonic(), []
+def count_received_bytes(run, at):
+    """Return the bytes that `run` had received at the time `at`, by interpolation between its JSON lines."""
+    samples = [(event["seen_at"], event["received_bytes"]) for event in run.events if "received_bytes" in event]
+    for (start, first), (end, last) in itertools.pairwise([(run.started_at, 0), *samples]):
+        if start <= at < end:
+            return first + (last - first) * (at - start) / (end - start)
+    return samples[-1][1] if at >= run.started_at else 0
+
+
+def measure_rate(runs, at):
+    """Return the rate of `runs` in the 5 s that a status at the time `at` covers."""
+    return sum(count_received_bytes(run, at - 1.25) - count_received_bytes(run, at - 6.25) for run in runs) / 5
+
+
+def check_shared_source(name, runs, kills_leader=False):
+    samples = []
     time.sleep(8)
     while any(run.process.poll() is None for run in runs):
         if kills_leader and len(samples) == 10:
@@ -33,19 +48,22 @@ def check_shared_source(name, runs, total_bytes, kills_leader=False):
             wait_until(cluster.get_leader, "new leader")
             cluster.start_server(leader)
             time.sleep(2)
-        samples.append((time.monotonic(), cluster.get_status()))
+        status = cluster.get_status()
+        samples.append((time.monotonic(), status))
         time.sleep(0.5)
     ended_at = time.monotonic()
     wait_for_runs(runs, 10)
     assert all(run.process.returncode == 0 for run in runs), "a download has failed"
-    true_rate, rate_ratios, time_ratios = total_bytes / (ended_at - started_at), [], []
+    rate_ratios, time_ratios = [], []
     for sampled_at, status in samples:
         if ended_at - sampled_at > 6:
             total = status["total_progress"]
-            rate_ratios.append(total["download_bytes_per_s"] / true_rate)
+            rate_ratios.append(total["download_bytes_per_s"] / measure_rate(runs, sampled_at))
             time_ratios.append((total["remaining_s"] or 0) / (ended_at - sampled_at))
             reasons = {request["bottleneck"] for request in status["oldest_requests"]}
             problems.update(f"{name}: {reason}" for reason in reasons if "the worker's disk" in reason)
+    true_rates = [measure_rate(runs, at) / MB for at, _ in samples if ended_at - at > 6]
+    print(f"case {name}: {min(true_rates):.2f} to {max(true_rates):.2f} MB/s have arrived")
     for label, ratios, tolerance in (("rate", rate_ratios, 0.1), ("finish time", time_ratios, 0.25)):
         print(text := f"case {name}: the {label} is {min(ratios):.2f} to {max(ratios):.2f} times the true one")
         if max(abs(ratio - 1) for ratio in ratios) > tolerance:
@@ -74,15 +92,15 @@ cluster, problems = start_cluster(), set()
 variants = get_parameter("VARIANT", "shared short relay link kill pause").split()
 for variant, sizes in (("shared", [(1 + index % 4) * MB for index in range(24)]), ("short", [2 * MB] * 24)):
     if variant in variants:
-        check_shared_source(variant, start_requests(variant, sizes, "--upload-limit", "2MB"), sum(sizes))
+        check_shared_source(variant, start_requests(variant, sizes, "--upload-limit", "2MB"))
 if "relay" in variants:
     cluster.add_holder("relay", "--upload-limit", "1MB")
     cluster.publish_file("relay@v1", generate_bytes(30 * MB), "relay")
-    check_shared_source("relay", [cluster.start_get("relay@v1", f"relay-{index}", None, "a") for index in range(12)], 360 * MB)
+    check_shared_source("relay", [cluster.start_get("relay@v1", f"relay-{index}", None, "a") for index in range(12)])
 if "link" in variants:
     host, sizes = Host(), [4 * MB] * 8
     host.limit_upload("8mbit")
-    check_shared_source("link", start_requests("link", sizes, prefix=host.prefix), sum(sizes), kills_leader=True)
+    check_shared_source("link", start_requests("link", sizes, prefix=host.prefix), kills_leader=True)
 for variant, signal_number in (("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)):
     if variant in variants:
         check_failed_holder(variant, signal_number)

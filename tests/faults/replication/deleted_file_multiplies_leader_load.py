@@ -18,11 +18,16 @@ def count_packets():
 
 
 def count_packets_per_seal(label):
-    initial_count = count_packets()
+    """Return the packets beyond those of an idle cluster, whose number depends on the duration."""
+    samples = [(time.monotonic(), count_packets())]
+    time.sleep(5)
+    samples.append((time.monotonic(), count_packets()))
     for index in range(SEAL_COUNT):
         cluster.publish_file(f"{label}@v{index}", b"a", "other")
         time.sleep(1)
-    return (count_packets() - initial_count) // SEAL_COUNT
+    (idle_at, idle_count), (started_at, initial_count) = samples
+    expected_count = (initial_count - idle_count) * (time.monotonic() - started_at) / (started_at - idle_at)
+    return round((count_packets() - initial_count - expected_count) / SEAL_COUNT)
 
 
 cluster = start_cluster("holder", "other")
