@@ -7,11 +7,12 @@ Expected: the former majority gets no publication, seal or request from them, an
 partition ends, the former machines never lead again, and the versions of the new cluster remain.
 """
 
+import subprocess
 import time
 
 from epoch_harness import RecoveredCluster, partition_hosts
 from raft_harness import set_input_rules
-from recorder import enter_namespaces, generate_bytes, wait_until
+from recorder import BRIDGE_ADDRESS, enter_namespaces, generate_bytes, wait_until
 from scheduler_harness import exit_with_verdict, wait_for_acknowledgement
 
 enter_namespaces()
@@ -38,6 +39,15 @@ cluster.publish_file("new@v1", data, "holder")
 run = cluster.start_get("base@v1", "output", data, "--wait-for-holders=10m")
 wait_for_acknowledgement(run)
 run.process.kill()
+
+
+def count_client_connections(name: str) -> int:
+    command = [*cluster.hosts[name].prefix, "ss", "-Htn", "state", "established", "dst", BRIDGE_ADDRESS]
+    return len(subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines())
+
+
+# The node has a session, a standby connection, and one connection to each replica for its heartbeats.
+wait_until(lambda: sum(map(count_client_connections, cluster.schedulers)) >= 5, "heartbeats to the new machines")
 
 cluster.kill_schedulers()
 cluster.kill_server("holder")

@@ -48,18 +48,25 @@ impl KnownEpoch {
         }
     }
 
-    /// Returns once a replica in `epoch` must be refused, with the error for its link.
+    /// Fails if a replica that has announced `epoch` must be refused.
+    pub fn check_replica(&self, epoch: Option<Epoch>) -> io::Result<()> {
+        let known = self.get();
+        let Some(refused) = epoch.filter(|&epoch| !known.accepts(epoch)) else {
+            return Ok(());
+        };
+        let refusal = EpochRefusal {
+            peer: "this process".to_owned(),
+            epoch: known,
+        };
+        Err(io::Error::other(format!("it is in epoch {refused}, but {refusal}")))
+    }
+
+    /// Returns once [`Self::check_replica`] fails for `epoch`.
     pub async fn wait_for_refusal(&self, mut epoch: watch::Receiver<Option<Epoch>>) -> io::Error {
         let mut known = self.0.subscribe();
         loop {
-            let known_epoch = *known.borrow_and_update();
-            let announced = *epoch.borrow_and_update();
-            if let Some(refused) = announced.filter(|&epoch| !known_epoch.accepts(epoch)) {
-                let refusal = EpochRefusal {
-                    peer: "this process".to_owned(),
-                    epoch: known_epoch,
-                };
-                return io::Error::other(format!("it is in epoch {refused}, but {refusal}"));
+            if let Err(error) = self.check_replica(*epoch.borrow_and_update()) {
+                return error;
             }
             tokio::select! {
                 Ok(()) = known.changed() => {}

@@ -97,11 +97,14 @@ impl ReplicaAddresses {
         let mut direct_path = std::pin::pin!(self.wait_for_direct_path(index));
         let mut ticks = interval(NODE_HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut announced_epoch = None;
         let mut clock: Option<(Duration, Instant)> = None;
         loop {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => {
+                    // Another machine may have taken over this replica's name.
+                    self.known_epoch().check_replica(announced_epoch)?;
                     if replica.is_tunneled && clock.is_some_and(|(_, received_at)| received_at.elapsed() >= TUNNEL_SILENCE_TIMEOUT) {
                         return Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT));
                     }
@@ -119,6 +122,7 @@ impl ReplicaAddresses {
                     }
                     if let FromScheduler::Leadership(leadership) = &message {
                         self.known_epoch().handle_leadership(leadership);
+                        announced_epoch = Some(leadership.epoch);
                     }
                     if let FromScheduler::Clock(time) = message {
                         // A heartbeat without a time is no evidence, so the first is repeated.
