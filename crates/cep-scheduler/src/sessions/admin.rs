@@ -21,6 +21,7 @@ use super::{Sessions, propose_request_command};
 
 /// The status omits the leader's knowledge if its thread is busy for this long.
 const OBSERVATION_TIMEOUT: Duration = Duration::from_millis(600);
+const ATTACHMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Sessions {
@@ -155,7 +156,24 @@ impl Sessions {
         result.map_err(|error| CallError::Retry(error.to_string()))
     }
 
+    /// Waits until each node has attached to this leader, or has had the time to. A refusal would count
+    /// against the caller's timeout for finding a leader.
     async fn list_nodes(&self) -> Result<BTreeMap<NodeId, NodeEntry>, CallError> {
+        let raft = &self.0.raft;
+        raft.run_while_serving(async {
+            loop {
+                let is_new_leader = raft.get_role_duration() < ATTACHMENT_PERIOD;
+                let nodes = self.read_nodes().await?;
+                if !is_new_leader || nodes.values().all(NodeEntry::is_alive) {
+                    return Ok(nodes);
+                }
+                tokio::time::sleep(ATTACHMENT_POLL_INTERVAL).await;
+            }
+        })
+        .await
+    }
+
+    async fn read_nodes(&self) -> Result<BTreeMap<NodeId, NodeEntry>, CallError> {
         let raft = &self.0.raft;
         raft.wait_for_read_barrier().await?;
         let mut nodes: BTreeMap<_, _> = raft.read(|state| {
@@ -178,14 +196,7 @@ impl Sessions {
             }
             nodes
         });
-        let nodes = nodes.await.ok_or_else(describe_not_serving)?;
-        if raft.get_role_duration() < ATTACHMENT_PERIOD && !nodes.values().all(NodeEntry::is_alive)
-        {
-            return Err(CallError::Retry(
-                "the nodes are still attaching to a new leader".to_owned(),
-            ));
-        }
-        Ok(nodes)
+        nodes.await.ok_or_else(describe_not_serving)
     }
 
     async fn forget_node(&self, node: NodeId) -> Result<(), CallError> {
