@@ -1,4 +1,6 @@
-# A machine that keeps running after a rebuild or an override can lose entries (open)
+# A machine that keeps running after a rebuild or an override could lose entries
+
+The [cluster epoch](cluster-epoch.md) has since closed the last two forms, and fences the first at nodes and workers.
 
 **Found by.** The [model of moves](model-of-moves.md). None of the runs was tried with processes. In each, a majority of the disks
 is lost first, and a machine runs that `docs/recovery.md` says to stop.

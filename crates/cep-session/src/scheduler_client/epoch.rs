@@ -58,7 +58,9 @@ impl KnownEpoch {
             peer: "this process".to_owned(),
             epoch: known,
         };
-        Err(io::Error::other(format!("it is in epoch {refused}, but {refusal}")))
+        Err(io::Error::other(format!(
+            "it is in epoch {refused}, but {refusal}"
+        )))
     }
 
     /// Returns once [`Self::check_replica`] fails for `epoch`.
