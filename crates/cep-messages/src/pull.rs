@@ -225,10 +225,6 @@ pub enum FromSource {
 pub struct ProbeReply {
     /// The source's ID if it is a holder.
     pub node: Option<NodeId>,
-    /// Whether its connection limit has made it close a connection that was recently in use.
-    pub is_full: bool,
-    /// The source address of the ping, if any connection from it has just acknowledged a large response.
-    pub delivered_host: Option<std::net::IpAddr>,
     /// Changes whenever any of a holder's [`Absences`] do. `None` if it knows of no fault in any
     /// version. Its heartbeats carry the same value.
     pub absence_revision: Option<u32>,

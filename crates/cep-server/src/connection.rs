@@ -25,7 +25,6 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::contention::WaitingConnection;
-use super::deliveries::DeliveryMonitor;
 use super::listener::LastUse;
 use super::memory::{ConnectionMemory, Reservation};
 use super::origin::RelayOrigin;
@@ -141,7 +140,6 @@ struct Responder<'a> {
     operations: FuturesUnordered<Abortable<BoxFuture<'a, Outcome>>>,
     ticket: Ticket<'a>,
     memory: ConnectionMemory,
-    delivery_monitor: DeliveryMonitor,
     waiting: Option<WaitingConnection<'a>>,
     /// Set while the socket has not taken all queued frames.
     blocked_write: Option<BlockedWrite>,
@@ -164,8 +162,7 @@ async fn answer_requests(
     state: &ServerState,
     last_use: LastUse,
 ) -> Result<(), ServeError> {
-    let host = socket.peer_addr().ok().map(|address| address.ip());
-    let Some(socket) = answer_ping(socket, || state.get_probe_reply(host)).await? else {
+    let Some(socket) = answer_ping(socket, || state.get_probe_reply()).await? else {
         return Ok(());
     };
     let connection = state.endpoint.accept(socket, MAX_REQUEST_FRAME_BYTES);
@@ -221,7 +218,6 @@ impl<'a> Responder<'a> {
             pulls: Vec::new(),
             operations: FuturesUnordered::new(),
             memory: state.memory.add_connection(),
-            delivery_monitor: DeliveryMonitor::default(),
             waiting: None,
             blocked_write: None,
             timer: Box::pin(sleep_until(now)),
@@ -280,8 +276,6 @@ impl<'a> Responder<'a> {
         now: Instant,
     ) -> Result<Option<Check>, ServeError> {
         *self.last_use.lock() = Some(now.into_std());
-        self.delivery_monitor
-            .check_delivery(&self.writer, &self.state.deliveries);
         // An aborted operation remains until it is polled.
         if self.pulls.len().max(self.operations.len() / 2) >= MAX_PENDING_PULL_COUNT {
             return Err(ServeError::TooManyPulls);
@@ -304,7 +298,7 @@ impl<'a> Responder<'a> {
                 }
             }
             ToSource::Probe => {
-                let reply = FromSource::ProbeReply(self.state.get_probe_reply(None));
+                let reply = FromSource::ProbeReply(self.state.get_probe_reply());
                 self.writer.queue(&reply)?;
             }
             ToSource::ListHoldings { version, node } => {
@@ -507,8 +501,6 @@ impl<'a> Responder<'a> {
             ),
             Stage::Waiting(_) => unreachable!("only a pull with its data is admitted"),
         };
-        self.delivery_monitor
-            .record_response(now, response.payload.len() as u64);
         admission.set_sent_bytes(response.payload.len() as u64);
         let message = FromSource::Blocks {
             id: pending.pull.id,

@@ -2,7 +2,6 @@
 
 mod connection;
 mod contention;
-mod deliveries;
 mod demand;
 mod disk;
 mod drain_meter;
@@ -16,11 +15,9 @@ mod send_queue;
 mod socket;
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use cep_core::monitor::UNAVAILABLE_THRESHOLD;
 use cep_layout::{NodeId, PeerId, VersionId};
 use cep_messages::cache::is_cache_peer;
 use cep_messages::dispatch::UploadLoad;
@@ -33,7 +30,6 @@ use tokio::net::TcpListener;
 use tokio_util::task::AbortOnDropHandle;
 
 use contention::Contention;
-use deliveries::Deliveries;
 pub use demand::Demand;
 use disk::DiskSource;
 use memory::ServerMemory;
@@ -55,10 +51,7 @@ struct ServerState {
     relays: Mutex<HashMap<Option<PeerId>, Arc<dyn RelayOrigin>>>,
     send_queue: SendQueue,
     contention: Contention,
-    deliveries: Deliveries,
     memory: ServerMemory,
-    /// The last use of the connection that was last closed at the connection limit.
-    evicted_use: Mutex<Option<Instant>>,
 }
 
 /// Where the blocks of a pull come from.
@@ -91,7 +84,7 @@ impl ServerState {
     async fn list_holdings(&self, version: VersionId, node: Option<NodeId>) -> FromSource {
         match self.holder.get().filter(|_| self.is_addressed(node)) {
             Some((_, disk)) => FromSource::Absences(disk.absences.list_absences(version).await),
-            None => FromSource::ProbeReply(self.get_probe_reply(None)),
+            None => FromSource::ProbeReply(self.get_probe_reply()),
         }
     }
 
@@ -99,16 +92,11 @@ impl ServerState {
         self.holder.get()?.1.absences.get_revision()
     }
 
-    /// Returns the reply to a probe, or to a ping from `host`.
-    fn get_probe_reply(&self, host: Option<IpAddr>) -> ProbeReply {
+    /// Returns the reply to a probe or a ping.
+    fn get_probe_reply(&self) -> ProbeReply {
         ProbeReply {
-            delivered_host: host.filter(|&host| self.deliveries.has_recent(host)),
-            absence_revision: self.get_absence_revision(),
             node: self.holder.get().map(|&(node, _)| node),
-            is_full: self
-                .evicted_use
-                .lock()
-                .is_some_and(|time| time.elapsed() < UNAVAILABLE_THRESHOLD),
+            absence_revision: self.get_absence_revision(),
         }
     }
 }
@@ -122,9 +110,7 @@ impl RangeServer {
             cache: OnceLock::new(),
             relays: Mutex::default(),
             contention: Contention::default(),
-            deliveries: Deliveries::default(),
             memory: ServerMemory::new(),
-            evicted_use: Mutex::default(),
             send_queue: SendQueue::new(options.upload_limit),
         });
         socket::select_congestion_control(&listener);

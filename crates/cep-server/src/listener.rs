@@ -46,12 +46,11 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
                 .min_by_key(|(_, (accepted_at, last_use, _))| {
                     last_use.lock().unwrap_or(*accepted_at)
                 });
-            if let Some((accepted_at, last_use, task)) = oldest
+            if let Some((_, _, task)) = oldest
                 .map(|(&id, _)| id)
                 .and_then(|id| connections.remove(&id))
             {
                 task.abort();
-                *state.evicted_use.lock() = Some(last_use.lock().unwrap_or(accepted_at));
             }
         }
         let last_use = LastUse::default();

@@ -103,8 +103,6 @@ impl Reader {
             MonitorAction::Ping { .. } if self.answers_pings => {
                 let reply = ProbeReply {
                     node: Some(NODE),
-                    is_full: false,
-                    delivered_host: None,
                     absence_revision: None,
                 };
                 self.monitor.handle_ping_result(now, NODE, now, Some(reply));

@@ -148,8 +148,6 @@ impl World {
             connection,
             process,
             Message::PingReply(ProbeReply {
-                is_full: false,
-                delivered_host: None,
                 absence_revision: damage_id,
                 node,
             }),

@@ -466,8 +466,6 @@ impl Scenario {
                         absence == Some(Absence::Unready) || !self.absences.segments.is_empty();
                     let reply = ProbeReply {
                         absence_revision: has_absence.then_some(7),
-                        is_full: false,
-                        delivered_host: None,
                         node: Some(NodeId(source.into())),
                     };
                     self.monitor
