@@ -23,3 +23,8 @@ each monthly release for all users. The sweep runs with the oldest and the newes
 
 **Wrong guess.** I first looked for a cache's target in `__dict__`. The caches forward even that attribute to their target, and the
 sweep reported `key in mapper` as False.
+
+**Ranges of `RetryError`.** A new variant of Rust's `ClientError` would have taken these errors out of existing loops that retry
+`Failed` of kind `Retry`. The error therefore carries a `LossReport` as typed details, which is also what a warning logs. The first
+version listed nothing for a direct read that no leader had ever acknowledged, since only a scheduled request makes reports. Such a read now lists its
+bytes in the segments whose holders are all failing. That includes blocks of such a segment that arrived before the failure.

@@ -53,7 +53,7 @@ class _DeadlineStorage(ClusterStorage):
 
 @contextmanager
 def monitor_availability(client: Client, selections: Sequence[TileSelection]) -> Iterator[None]:
-    """Logs a warning whenever `selections` may lack more bytes."""
+    """Logs a warning whenever `selections` may lack more bytes, or their loss is confirmed."""
     versions = defaultdict(list)
     for selection in selections:
         versions[split_url(selection.array.url)[0]].append(selection)
@@ -73,7 +73,7 @@ async def _log_losses(client: Client, version: str, selections: list[TileSelecti
     reports = client.binding.monitor_availability(version, paths)
     try:
         while report := await run_operation(reports.read_block()):
-            warning, patterns = report
+            warning, patterns, is_confirmed = report
             storage = _DeadlineStorage(client, time.monotonic() + _CHECK_TIMEOUT_S)
             check = asyncio.to_thread(_is_needed, storage, version, patterns, selections)
             try:
@@ -81,8 +81,8 @@ async def _log_losses(client: Client, version: str, selections: list[TileSelecti
             except Exception:
                 is_needed = True
             if is_needed:
-                ranges = LazyRanges(patterns)
-                logging.getLogger("cep").warning("%s", warning, extra={"ranges": ranges})
+                extra = {"ranges": LazyRanges(patterns), "confirmed": is_confirmed}
+                logging.getLogger("cep").warning("%s", warning, extra=extra)
     finally:
         # A traceback would keep this frame, and so the request.
         del reports

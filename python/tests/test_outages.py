@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -157,6 +158,47 @@ def test_stream_logs_a_loss_between_calls(
     own_cluster.send_signal("node-2", signal.SIGKILL)
     with own_cluster.client.stream(url, window="256KiB"):
         wait_for_text("1000001 bytes are unavailable", lambda: caplog.text)
+        wait_for_text("True", lambda: str([getattr(r, "confirmed", None) for r in caplog.records]))
+
+
+@pytest.mark.parametrize("method", ["read", "download", "stream"])
+def test_unconfirmed_loss_raises_retry_error_with_its_ranges(
+    own_cluster: LocalCluster,
+    content: bytes,
+    tmp_path: Path,
+    caplog: pytest.LogCaptureFixture,
+    method: str,
+) -> None:
+    """The leader ends after it has acknowledged the request, so it cannot confirm the loss."""
+    url = f"{own_cluster.publish_thirds('a', content)}/a"
+    client = cep.Client(own_cluster.config, stall_timeout=30)
+    calls = {
+        "read": lambda: client.read(url),
+        "download": lambda: client.download(url, tmp_path / "output"),
+        "stream": lambda: list(client.stream(url)),
+    }
+    own_cluster.send_signal("node-1", signal.SIGKILL)
+    with ThreadPoolExecutor() as pool:
+        future = pool.submit(calls[method])
+        wait_for_text("active", lambda: run_command("requests", "--config", client.config).stdout)
+        time.sleep(3)
+        own_cluster.send_signal("scheduler-0", signal.SIGKILL)
+    error, expected = future.exception(), [("a", 1_000_000, 1_000_000, "unreachable")]
+    assert (type(error), error.ranges) == (cep.RetryError, expected)
+    reports = [(r.ranges, r.confirmed) for r in caplog.records if hasattr(r, "ranges")]
+    assert reports == [(expected, False)]
+
+
+def test_direct_read_without_a_leader_lists_its_ranges(
+    own_cluster: LocalCluster, content: bytes
+) -> None:
+    client, url = own_cluster.client, f"{own_cluster.publish_thirds('a', content)}/a"
+    assert client.read(url) == content
+    for name in ("scheduler-0", "node-1"):
+        own_cluster.send_signal(name, signal.SIGKILL)
+    with pytest.raises(cep.RetryError) as raised:
+        client.read(url, 999_990, 1_000_010)
+    assert raised.value.ranges == [("a", 1_000_000, 10, "unreachable")]
 
 
 def test_removal_ends_cached_metadata(cluster: LocalCluster, filesystem: cep.CepFileSystem) -> None:
@@ -228,8 +270,9 @@ def test_blocks_warn_only_of_selected_bytes(
         for blocks in iterators:
             next(blocks)
         own_cluster.send_signal("node-1", signal.SIGKILL)
-        wait_for_text("[False, True]", lambda: str(sorted(verdicts)))
-        wait_for_text("unavailable", lambda: caplog.text)
+        wait_for_text("[False, True]", lambda: str(sorted(set(verdicts))))
+        wait_for_text("True", lambda: str([getattr(r, "confirmed", None) for r in caplog.records]))
         assert len(list(iterators[0])) == 89
         iterators[1].close()
-    assert caplog.text.count("unavailable") == 1
+    # Only the second iterator warns: of the confirmed loss, and perhaps of its report before that.
+    assert [record.confirmed for record in caplog.records] in ([True], [False, True])

@@ -25,8 +25,8 @@ pub use client::{
 pub use publish::{PublishOptions, PublishSummary};
 pub use source::fetch_absences;
 pub use transfer::{
-    Destination, GetRequest, Holders, Query, ResolvedQuery, Stall, StreamOptions, StreamReader,
-    Summary, Transfer, TransferEvent, UnavailableRange, UnavailableRanges,
+    Destination, GetRequest, Holders, LossReport, Query, ResolvedQuery, Stall, StreamOptions,
+    StreamReader, Summary, Transfer, TransferEvent, UnavailableRange, UnavailableRanges,
 };
 
 /// The parts with which a node pulls for its stages, its cache and its copies. Not a stable API.

@@ -227,7 +227,8 @@ impl Client {
         ))
     }
 
-    /// Each block has a warning, and all unavailable ranges as a JSON object of patterns.
+    /// Each block has a warning, all unavailable ranges as a JSON object of patterns, and whether
+    /// their loss is confirmed.
     fn monitor_availability(
         &self,
         py: Python<'_>,
@@ -241,8 +242,9 @@ impl Client {
         };
         let _guard = get_runtime(py)?.enter();
         let reports = self.get_client(py)?.monitor_availability(query);
-        Ok(Stream::new(reports.map(Ok), |py, (warning, ranges)| {
-            (warning, ranges.encode_patterns()).into_py_any(py)
+        Ok(Stream::new(reports.map(Ok), |py, report| {
+            let patterns = report.ranges.encode_patterns();
+            (report.message, patterns, report.is_confirmed).into_py_any(py)
         }))
     }
 

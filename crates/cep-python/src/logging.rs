@@ -7,7 +7,7 @@ use std::fmt::{Debug, Write};
 use std::sync::{Mutex, MutexGuard, Once};
 use std::time::Duration;
 
-use cep_peer::ClientError;
+use cep_peer::LossReport;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
 use tracing::field::{Field, Visit};
@@ -16,7 +16,7 @@ use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::errors::convert_error;
+use crate::errors::{UnavailableError, create_range_error};
 
 /// Further warnings are dropped while nobody is waiting for an operation.
 const MAX_QUEUED_COUNT: usize = 256;
@@ -40,8 +40,7 @@ fn lock_warnings() -> Option<MutexGuard<'static, Vec<Warning>>> {
 #[derive(Default)]
 struct Warning {
     message: String,
-    /// Has the ranges if the warning reports unavailable bytes.
-    error: Option<ClientError>,
+    report: Option<LossReport>,
 }
 
 impl Visit for Warning {
@@ -53,7 +52,7 @@ impl Visit for Warning {
     }
 
     fn record_error(&mut self, field: &Field, value: &(dyn Error + 'static)) {
-        self.error = value.downcast_ref().cloned();
+        self.report = value.downcast_ref().cloned();
         self.record_debug(field, &format_args!("{value}"));
     }
 }
@@ -90,10 +89,12 @@ pub fn log_warnings(py: Python<'_>) -> PyResult<()> {
     let warnings = WARNINGS
         .try_lock()
         .map(|mut queue| std::mem::take(&mut *queue));
-    for Warning { message, error } in warnings.unwrap_or_default() {
+    for Warning { message, report } in warnings.unwrap_or_default() {
         let extra = PyDict::new(py);
-        if let Some(error @ ClientError::Unavailable { .. }) = &error {
-            extra.set_item("ranges", convert_error(error).value(py).getattr("ranges")?)?;
+        if let Some(report) = report {
+            let error = create_range_error::<UnavailableError>(report.message, &report.ranges);
+            extra.set_item("ranges", error.value(py).getattr("ranges")?)?;
+            extra.set_item("confirmed", report.is_confirmed)?;
         }
         let options = [("extra", extra)].into_py_dict(py)?;
         let logger = py.import("logging")?.call_method1("getLogger", ("cep",))?;

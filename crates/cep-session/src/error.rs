@@ -2,6 +2,7 @@
 
 use std::error::Error as StandardError;
 use std::fmt::Display;
+use std::sync::Arc;
 
 use cep_layout::VersionName;
 use cep_store::holder::HolderError;
@@ -34,6 +35,8 @@ pub struct Error {
     pub absent_path: Option<Box<(VersionName, String)>>,
     /// Whether the cause of [`ErrorKind::NotFound`] is the removal of the version.
     pub is_version_removed: bool,
+    /// Typed details of a crate above this one. `message` already describes them.
+    pub details: Option<Arc<dyn StandardError + Send + Sync>>,
 }
 
 impl Error {
@@ -44,6 +47,7 @@ impl Error {
             message,
             absent_path: None,
             is_version_removed: false,
+            details: None,
         }
     }
 

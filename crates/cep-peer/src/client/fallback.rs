@@ -14,7 +14,7 @@ use super::losses::PendingRead;
 use super::packed::unite_reads;
 use super::read::{FailurePolicy, take_received};
 use super::{ClientError, ClientState};
-use crate::transfer::PriorWait;
+use crate::transfer::{LossReport, PriorWait};
 
 type ReadResults = Vec<Result<Bytes, ClientError>>;
 
@@ -70,9 +70,35 @@ impl ClientState {
         store_results(&pending, outcome, results);
         if let Some(fetch) = fetch.flatten() {
             let byte_count = take_received(fetch, &mut pending, results);
+            for read in &pending {
+                self.add_unanswered_ranges(version, read, &mut results[read.index]);
+            }
             sleep(self.reserve_download(byte_count)).await;
         }
         Ok(())
+    }
+
+    /// Adds the ranges of `read` to a `result` that has none, because no leader took its request.
+    fn add_unanswered_ranges(
+        &self,
+        version: &VersionName,
+        read: &PendingRead,
+        result: &mut Result<Bytes, ClientError>,
+    ) {
+        if let Err(ClientError::Failed(error)) = result
+            && error.kind() == ErrorKind::Retry
+            && error.details.is_none()
+            && let Some(ranges) = self.find_unanswered_ranges(read)
+        {
+            *result = Err(ClientError::retry(LossReport {
+                message: format!(
+                    "{}; the loss is unconfirmed: {error}",
+                    ranges.describe(version)
+                ),
+                ranges,
+                is_confirmed: false,
+            }));
+        }
     }
 
     /// Returns the results of one scheduled request for `pending`, in the same order.

@@ -4,13 +4,12 @@
 //! failed, the leader names the same holders, and none of the failing ones answers a ping.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::monitor::{HolderMonitor, SUSPICION_TIMEOUT, UnavailableReason};
 use cep_core::source_choice::Source;
 use cep_core::worker::UnavailableExtent;
-use cep_layout::{RequestLayout, VersionName};
+use cep_layout::VersionName;
 use futures_util::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -41,6 +40,28 @@ impl PendingRead {
     fn iter_failed_segments(&self) -> impl Iterator<Item = &LocatedSegment> {
         let indexes = self.failed_segments.iter();
         indexes.map(|&index| &self.read.location.segments[index])
+    }
+
+    /// Returns the bytes of the read in `segments`, unless there are none.
+    fn select_unreachable_ranges<'a>(
+        &self,
+        segments: impl IntoIterator<Item = &'a LocatedSegment>,
+    ) -> Option<UnavailableRanges> {
+        let extents = segments.into_iter().map(|LocatedSegment { record, .. }| {
+            Some(UnavailableExtent {
+                file: record.file,
+                bytes: record.extent.intersect(&self.read.extent).ok()?,
+                reason: UnavailableReason::Unreachable,
+                holders: record.holders.clone(),
+            })
+        });
+        let (extents, holders) = (
+            extents.collect::<Option<Vec<_>>>()?,
+            &self.read.location.holders,
+        );
+        let ranges =
+            UnavailableRanges::with_file_names(|_| Some(self.read.get_path()), holders, extents);
+        (!ranges.is_empty()).then_some(ranges)
     }
 
     /// Returns the holders of the failed segments that `monitor` knows to have lost their leases.
@@ -125,20 +146,18 @@ impl ClientState {
     }
 
     /// Returns the error of each of `reads` if all of them have failed at lost holders only. Other
-    /// bytes of those may still have a relay or a cache, so it waits until `unrelayed` has the layout
-    /// of a request that has found none.
+    /// bytes of those may still have a relay or a cache, so it waits until `unrelayed` says that
+    /// a request has found none.
     pub(super) async fn recall_lost_holders(
         &self,
         version: &VersionName,
         reads: &[PendingRead],
-        unrelayed: oneshot::Receiver<Arc<RequestLayout>>,
+        unrelayed: oneshot::Receiver<()>,
     ) -> Option<Vec<ClientError>> {
         // Other ranges of the same holders have yet to be waited for.
         let is_waiting = !self.peer.wait_limits.wait_for_holders.is_zero();
-        let layout = unrelayed.await.ok().filter(|_| !is_waiting)?;
-        let losses = reads
-            .iter()
-            .map(|read| self.find_lost_segments(&layout, read));
+        unrelayed.await.ok().filter(|_| !is_waiting)?;
+        let losses = reads.iter().map(|read| self.find_lost_segments(read));
         let losses = losses.collect::<Option<Vec<_>>>()?;
         if !self.are_holders_unchanged(version, reads).await {
             return None;
@@ -151,28 +170,32 @@ impl ClientState {
     }
 
     /// Returns the bytes of `pending` in its failed segments, and the time of their oldest loss.
-    fn find_lost_segments(
-        &self,
-        layout: &RequestLayout,
-        pending: &PendingRead,
-    ) -> Option<(UnavailableRanges, Duration)> {
-        let (mut extents, mut lost_at) = (Vec::new(), Duration::MAX);
-        for LocatedSegment { record, sources } in pending.iter_failed_segments() {
+    fn find_lost_segments(&self, pending: &PendingRead) -> Option<(UnavailableRanges, Duration)> {
+        let mut lost_at = Duration::MAX;
+        for LocatedSegment { sources, .. } in pending.iter_failed_segments() {
             lost_at = lost_at.min(self.pool.update_monitor(|monitor, now| {
                 let times = sources
                     .iter()
                     .map(|source| get_loss_time(monitor, now, source));
                 times.min().flatten()
             })?);
-            extents.push(UnavailableExtent {
-                file: record.file,
-                bytes: record.extent.intersect(&pending.read.extent).ok()?,
-                reason: UnavailableReason::Unreachable,
-                holders: record.holders.clone(),
-            });
         }
-        let ranges = UnavailableRanges::new(layout, &pending.read.location.holders, extents);
-        (!ranges.is_empty()).then_some((ranges, lost_at))
+        let ranges = pending.select_unreachable_ranges(pending.iter_failed_segments())?;
+        Some((ranges, lost_at))
+    }
+
+    /// Returns the bytes of `pending` in the failed segments of which no holder answers.
+    pub(super) fn find_unanswered_ranges(
+        &self,
+        pending: &PendingRead,
+    ) -> Option<UnavailableRanges> {
+        let segments = self.pool.update_monitor(|monitor, _| {
+            let is_failing =
+                |source: &Source| source.holder.is_none_or(|node| monitor.is_failing(node));
+            let segments = pending.iter_failed_segments();
+            Vec::from_iter(segments.filter(|segment| segment.sources.iter().all(is_failing)))
+        });
+        pending.select_unreachable_ranges(segments)
     }
 
     fn list_lost_holders(&self, pending: &PendingRead) -> Vec<Source> {

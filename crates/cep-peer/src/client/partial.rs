@@ -5,12 +5,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::FileId;
-use cep_session::Error;
 use cep_store::worker::WorkerStore;
 
 use super::ClientError;
 use super::packed::LocatedRead;
-use crate::UnavailableRanges;
+use crate::{LossReport, UnavailableRanges};
 
 /// An unconfirmed report fails a call only when none of its bytes has arrived for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -74,10 +73,13 @@ impl PartialDelivery {
             return ClientError::unavailable(version, ranges);
         }
         let report = ranges.describe(version);
-        Error::retry(format_args!(
-            "{report}; the loss is unconfirmed: overload, congestion or a missing leader may be the cause"
-        ))
-        .into()
+        ClientError::retry(LossReport {
+            message: format!(
+                "{report}; the loss is unconfirmed: overload, congestion or a missing leader may be the cause"
+            ),
+            ranges,
+            is_confirmed: false,
+        })
     }
 
     fn extract_bytes(&self, read: &LocatedRead) -> Option<Vec<u8>> {

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cep_layout::{NamedPattern, Pattern, RequestLayout, VersionName};
+use cep_layout::{NamedPattern, Pattern, VersionName};
 use cep_session::{Error, PeerOptions, SchedulerClient};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared, WeakShared};
@@ -130,14 +130,14 @@ impl ScheduledReader {
     /// Returns the results of `reads` in the same order. Only a read that selects an unavailable
     /// byte fails for that reason. All results come from one request, so its deadlines are theirs.
     ///
-    /// Sends the request's layout to `unrelayed` if the leader has no relay or cache for it.
+    /// Notifies `unrelayed` if the leader has no relay or cache for the request.
     pub async fn read(
         &self,
         version: &VersionName,
         reads: Vec<LocatedRead>,
         prior_wait: PriorWait,
         policy: FailurePolicy,
-        unrelayed: oneshot::Sender<Arc<RequestLayout>>,
+        unrelayed: oneshot::Sender<()>,
     ) -> Vec<Result<Bytes, ClientError>> {
         let mut unrelayed = Some(unrelayed);
         let mut results = vec![Ok(Bytes::new()); reads.len()];
@@ -179,10 +179,10 @@ impl ScheduledReader {
                 (pending.drain(..))
                     .for_each(|(index, _)| results[index] = Err(describe_cancellation()));
             }
-            if let Some(partial) = partial.filter(|partial| partial.is_unrelayed)
+            if partial.is_some_and(|partial| partial.is_unrelayed)
                 && let Some(sender) = unrelayed.take()
             {
-                let _ = sender.send(partial.store.layout().clone());
+                let _ = sender.send(());
             }
         }
         results

@@ -16,8 +16,8 @@ use super::statistics::SharedStatistics;
 use super::{Client, ClientError};
 use crate::transfer::PriorWait;
 use crate::{
-    Destination, GetRequest, Query, StreamOptions, StreamReader, Summary, Transfer, TransferEvent,
-    UnavailableRanges,
+    Destination, GetRequest, LossReport, Query, StreamOptions, StreamReader, Summary, Transfer,
+    TransferEvent,
 };
 
 /// The pause before [`Client::monitor_availability`] replaces a request that has failed.
@@ -107,12 +107,9 @@ impl Client {
         )
     }
 
-    /// Yields a warning and all unavailable ranges of `query` whenever those grow. Must be called
-    /// within a tokio runtime.
-    pub fn monitor_availability(
-        &self,
-        query: Query,
-    ) -> BoxStream<'static, (String, UnavailableRanges)> {
+    /// Yields all unavailable ranges of `query` whenever those grow or are confirmed. Must be
+    /// called within a tokio runtime.
+    pub fn monitor_availability(&self, query: Query) -> BoxStream<'static, LossReport> {
         let (client, (sender, mut receiver)) = (self.clone(), mpsc::unbounded_channel());
         tokio::spawn(async move { client.send_losses(query, &sender).await });
         stream::poll_fn(move |context| {
@@ -128,11 +125,7 @@ impl Client {
     }
 
     /// Returns once `sender` is closed, or if `query` has no bytes or can never be monitored.
-    async fn send_losses(
-        &self,
-        query: Query,
-        sender: &mpsc::UnboundedSender<(String, UnavailableRanges)>,
-    ) {
+    async fn send_losses(&self, query: Query, sender: &mpsc::UnboundedSender<LossReport>) {
         while !sender.is_closed() {
             let mut transfer = TransferGuard::new(Transfer::start_monitor(
                 &self.0.scheduler,
@@ -151,7 +144,7 @@ impl Client {
                 previous = match (event.describe_warning(&previous), event) {
                     (_, TransferEvent::Finished(summary)) => break summary,
                     (Some(warning), TransferEvent::Unavailable(summary)) => {
-                        let _ = sender.send((warning, summary.unavailable.clone()));
+                        let _ = sender.send(summary.build_report(warning));
                         summary
                     }
                     (_, event) => event.log_warning(&previous),

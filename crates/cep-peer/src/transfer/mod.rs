@@ -28,7 +28,7 @@ pub use attachment::{Attachment, AttachmentEvent};
 pub use holders::Holders;
 pub use request::{Destination, Query, ResolvedQuery};
 pub use stream::{StreamOptions, StreamReader};
-pub use summary::{Summary, TransferEvent};
+pub use summary::{LossReport, Summary, TransferEvent};
 pub use unavailable::{UnavailableRange, UnavailableRanges};
 pub use waiting::Stall;
 

@@ -5,7 +5,16 @@ use cep_layout::RequestId;
 use cep_session::Error;
 
 use super::{Stall, UnavailableRanges};
-use crate::ClientError;
+
+/// Says that no holder of `ranges` has answered, or has the bytes.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct LossReport {
+    pub message: String,
+    pub ranges: UnavailableRanges,
+    /// Whether each holder has an expired lease, or says that it lacks the bytes.
+    pub is_confirmed: bool,
+}
 
 /// The progress of a transfer. [`TransferEvent::Finished`] is the last event.
 #[derive(Clone, Debug)]
@@ -45,13 +54,12 @@ impl TransferEvent {
     }
 
     /// Returns the summary of the event, after logging its warning. The message of a report is a
-    /// [`ClientError`], from which a subscriber can take the ranges.
+    /// [`LossReport`], from which a subscriber can take the ranges.
     pub(crate) fn log_warning(self, previous: &Summary) -> Summary {
         match (self.describe_warning(previous), &self) {
             (Some(message), Self::Unavailable(summary)) => {
-                let ranges = summary.unavailable.clone();
-                let error = ClientError::Unavailable { message, ranges };
-                tracing::warn!(message = &error as &dyn std::error::Error);
+                let report = summary.build_report(message);
+                tracing::warn!(message = &report as &dyn std::error::Error);
             }
             (Some(message), _) => tracing::warn!("{message}"),
             (None, _) => {}
@@ -94,4 +102,15 @@ pub struct Summary {
     pub is_unrelayed: bool,
     /// Why the transfer has ended without a complete output.
     pub error: Option<Error>,
+}
+
+impl Summary {
+    /// Returns the report of the unavailable ranges, which `message` describes.
+    pub(crate) fn build_report(&self, message: String) -> LossReport {
+        LossReport {
+            message,
+            ranges: self.unavailable.clone(),
+            is_confirmed: self.is_report_confirmed,
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use cep_core::worker::{UnavailableExtent, UnavailableReason};
-use cep_layout::{Extent, MAX_FILE_COUNT, RequestLayout, VersionName};
+use cep_layout::{Extent, FileId, MAX_FILE_COUNT, RequestLayout, VersionName};
 use itertools::Itertools;
 use serde::{Serialize, Serializer};
 
@@ -48,12 +48,21 @@ impl UnavailableRanges {
         holders: &Holders,
         extents: impl IntoIterator<Item = UnavailableExtent>,
     ) -> Self {
+        Self::with_file_names(|file| Some(&layout.get_file(file)?.name), holders, extents)
+    }
+
+    /// Like [`Self::new`], for a reader without a layout.
+    pub(crate) fn with_file_names<'a>(
+        get_file_name: impl Fn(FileId) -> Option<&'a str>,
+        holders: &Holders,
+        extents: impl IntoIterator<Item = UnavailableExtent>,
+    ) -> Self {
         let nonempty = extents
             .into_iter()
             .filter(|extent| !extent.bytes.is_empty());
         let parts = nonempty.filter_map(|extent| {
             Some(Part {
-                file: Arc::from(&*layout.get_file(extent.file)?.name),
+                file: Arc::from(get_file_name(extent.file)?),
                 bytes: extent.bytes,
                 reason: extent.reason,
                 nodes: extent

@@ -111,6 +111,8 @@ async fn batch_with_an_unavailable_read_needs_no_scheduler_after_its_acknowledge
         "{message}"
     );
     assert!(message.contains("the loss is unconfirmed"), "{message}");
+    let ranges = results[0].as_ref().unwrap_err().get_reported_ranges();
+    assert_eq!(ranges.unwrap().count_bytes(), LOST_BYTES as u64);
     assert!(results[1].as_ref().unwrap()[..] == content[LOST_BYTES..]);
     assert_eq!(client.get_statistics().scheduled_request_count, 1);
 }
