@@ -12,7 +12,8 @@ use cep_messages::liveness::{
 use cep_messages::session::IDLE_TIMEOUT;
 use rustc_hash::FxHashMap;
 
-use crate::monitor::{RunningClock, UNAVAILABLE_THRESHOLD};
+use crate::monitor::UNAVAILABLE_THRESHOLD;
+use crate::running_clock::RunningClock;
 
 /// A session closes after this much silence: a heartbeat interval, and time for a heartbeat to be
 /// retransmitted four times on a congested link. The task of its connection measures the silence,

@@ -9,6 +9,7 @@ pub mod nodes;
 pub mod recovery;
 pub mod replication;
 pub mod requests;
+mod running_clock;
 pub mod source_choice;
 pub mod state;
 #[cfg(test)]

@@ -152,6 +152,14 @@ impl RangeSet {
         )
     }
 
+    /// Returns whether both sets have an element, in time proportional to the smaller one.
+    pub fn intersects(&self, other: &Self) -> bool {
+        if other.0.len() < self.0.len() {
+            return other.intersects(self);
+        }
+        self.0.iter().any(|range| other.overlaps(range))
+    }
+
     /// Returns the elements that are not in `other`.
     pub fn subtract(&self, other: &Self) -> Self {
         let mut difference = Self::new();

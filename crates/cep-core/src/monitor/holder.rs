@@ -8,36 +8,7 @@ use cep_layout::VersionId;
 use cep_messages::liveness::LateNode;
 use cep_messages::pull::Absences;
 
-use super::timeouts::{LIST_INTERVAL, SUSPICION_TIMEOUT, TEST_INTERVAL, UNAVAILABLE_THRESHOLD};
-
-/// What a holder has sent. A path can pass small messages and drop large ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Evidence {
-    /// A small message that has arrived promptly.
-    Weak,
-    /// A verified block, or bytes that arrive long after their request. A dropped response would have
-    /// held those up, so the holder or its path is only slow.
-    Strong,
-}
-
-/// Why only strong evidence answers a holder's attempts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Failure {
-    Silence,
-    /// It may have restarted with other bytes.
-    Error,
-}
-
-/// When a watch needs a holder's list.
-#[derive(Clone, Copy)]
-pub(super) enum ListDemand {
-    /// Its revision has changed, it has refused a pull, or it has returned from a failure.
-    OnChange,
-    /// It is being tested, or another holder of its ranges has failed.
-    Once,
-    /// It has unsupported ranges.
-    Repeatedly,
-}
+use super::timeouts::*;
 
 /// What a holder lacks of one version.
 #[derive(Default)]
@@ -45,12 +16,10 @@ pub(super) struct AbsenceList {
     pub absences: Arc<Absences>,
     /// The real time at which `absences` was requested, unless the holder has failed since.
     pub valid_at: Option<Duration>,
-    /// Whether a pull has been refused since the last request.
-    pub has_refusal: bool,
-    /// The holder's revision at the last request, the time of that, and whether it is unanswered.
-    revision: Option<u32>,
+    /// Whether the revision has changed, or a pull was refused, since the last request.
+    pub has_changed: bool,
     requested_at: Option<Duration>,
-    is_pending: bool,
+    pub is_pending: bool,
 }
 
 #[derive(Default)]
@@ -59,29 +28,23 @@ pub(super) struct HolderState {
     pub heard_at: Option<Duration>,
     /// Its last heartbeat or reply shows that it runs until this time.
     pub alive_until: Duration,
-    /// The oldest unanswered attempt.
+    /// The oldest unanswered attempt, and whether only strong evidence answers it.
     pub pending_since: Option<Duration>,
-    pub failure: Option<Failure>,
-    /// Whether a connection owes the response to a pull.
+    has_failed: bool,
     pub has_pending_pulls: bool,
     pinged_at: Option<Duration>,
     /// The real start and the round trip of its latest answered ping.
-    pub ping_reply: Option<(Duration, Duration)>,
+    pub ping_reply: (Duration, Duration),
     /// Whether a ping has been answered without delay since the last one was sent.
     pub is_prompt: bool,
-    tested_at: Option<Duration>,
+    pub tested_at: Option<Duration>,
     /// The latest end of its lease according to any replica or reply.
     leased_until: Duration,
     /// The real time of the last query that has found that lease expired.
-    pub expired_at: Option<Duration>,
+    expired_at: Option<Duration>,
     /// The revision of its lists, or `None` if it knows of no fault.
-    pub revision: Option<u32>,
+    revision: Option<u32>,
     pub lists: BTreeMap<VersionId, AbsenceList>,
-}
-
-/// Returns whether `event` has occurred less than `age` before `time`.
-pub(super) fn is_recent(event: Option<Duration>, time: Duration, age: Duration) -> bool {
-    event.is_some_and(|event| time < event + age)
 }
 
 impl HolderState {
@@ -89,54 +52,61 @@ impl HolderState {
         self.pending_since.get_or_insert(time);
     }
 
-    /// Records a reply. It answers the attempts only if it `is_answer` and is strong enough.
-    pub fn add_evidence(&mut self, time: Duration, evidence: Evidence, is_answer: bool) {
-        if self.is_overdue(time) && self.failure.is_none() {
-            self.add_failure(time, Failure::Silence);
+    /// Records a reply, which answers no pull unless it `is_answer`. A path can pass small messages
+    /// and drop large ones, so a failure ends only if the reply `is_strong`: a verified block, or bytes
+    /// that arrive long after their request, which a dropped response would have held up.
+    pub fn add_reply(&mut self, time: Duration, is_answer: bool, is_strong: bool) {
+        if self.is_overdue(time) && !self.has_failed {
+            self.add_failure(time);
         }
         (self.heard_at, self.alive_until) = (Some(time), time + SUSPICION_TIMEOUT);
-        self.renew_lease(time, Duration::ZERO);
-        if is_answer && (evidence == Evidence::Strong || self.failure.is_none()) {
-            self.failure = None;
-            self.pending_since = self.has_pending_pulls.then_some(time);
+        (self.leased_until, self.expired_at) = (time + UNAVAILABLE_THRESHOLD, None);
+        if is_answer && (is_strong || !self.has_failed) {
+            (self.has_failed, self.pending_since) = (false, self.has_pending_pulls.then_some(time));
         }
     }
 
-    pub fn add_failure(&mut self, time: Duration, failure: Failure) {
+    /// It may return with other bytes, so its lists are requested again.
+    pub fn add_failure(&mut self, time: Duration) {
         self.add_attempt(time);
-        self.failure = self.failure.max(Some(failure));
+        self.has_failed = true;
         for list in self.lists.values_mut() {
             (list.valid_at, list.is_pending) = (None, false);
         }
     }
 
-    /// Records a renewal of its lease that has the `age` at `time`.
-    fn renew_lease(&mut self, time: Duration, age: Duration) {
-        if let Some(remaining) = UNAVAILABLE_THRESHOLD.checked_sub(age) {
-            (self.leased_until, self.expired_at) = (self.leased_until.max(time + remaining), None);
-        }
-    }
-
-    /// Records a replica's answer to the query of the real time `queried_at`, which took `delay`.
+    /// Records a replica's `answer` to the query of the real time `sent_at`.
     pub fn add_liveness(
         &mut self,
         time: Duration,
-        queried_at: Duration,
-        delay: Duration,
+        now: Duration,
+        sent_at: Duration,
         answer: &LateNode,
     ) {
         if let Some(age) = answer.heartbeat_age {
-            let until = (time + SUSPICION_TIMEOUT).saturating_sub(age + delay);
+            let until = (time + SUSPICION_TIMEOUT).saturating_sub(age + (now - sent_at));
             self.alive_until = self.alive_until.max(until);
         }
-        self.renew_lease(time, answer.renewal_age.unwrap_or(Duration::MAX));
-        if answer.is_expired && time >= self.leased_until {
-            self.expired_at = self.expired_at.max(Some(queried_at));
+        if let Some(age) = answer
+            .renewal_age
+            .filter(|&age| age < UNAVAILABLE_THRESHOLD)
+        {
+            self.leased_until = self.leased_until.max(time + UNAVAILABLE_THRESHOLD - age);
+            self.expired_at = None;
+        } else if answer.is_expired && time >= self.leased_until {
+            self.expired_at = self.expired_at.max(Some(sent_at));
         }
     }
 
-    pub fn is_lease_expired(&self, now: Duration) -> bool {
-        is_recent(self.expired_at, now, SUSPICION_TIMEOUT)
+    pub fn set_revision(&mut self, revision: Option<u32>) {
+        if std::mem::replace(&mut self.revision, revision) != revision {
+            (self.lists.values_mut()).for_each(|list| list.has_changed = true);
+        }
+    }
+
+    /// Returns when its lease was found expired, if that is still valid evidence.
+    pub fn get_loss_time(&self, now: Duration) -> Option<Duration> {
+        (self.expired_at).filter(|&expired_at| now < expired_at + SUSPICION_TIMEOUT)
     }
 
     pub fn is_overdue(&self, time: Duration) -> bool {
@@ -144,12 +114,7 @@ impl HolderState {
     }
 
     pub fn is_failing(&self, time: Duration) -> bool {
-        self.failure.is_some() || self.is_overdue(time)
-    }
-
-    /// Returns whether it has itself shown that it serves this process.
-    pub fn is_verified(&self, time: Duration) -> bool {
-        !self.is_failing(time) && is_recent(self.heard_at, time, SUSPICION_TIMEOUT)
+        self.has_failed || self.is_overdue(time)
     }
 
     /// Returns whether a failing holder may get more than a ping. Requests would only lengthen the
@@ -160,11 +125,8 @@ impl HolderState {
 
     /// Returns whether a ping is due, and if so counts it as sent. A slow path has one at a time.
     pub fn take_ping(&mut self, time: Duration) -> bool {
-        let round_trip = self
-            .ping_reply
-            .map_or(Duration::ZERO, |(_, round_trip)| round_trip);
         let is_due = (self.is_failing(time) || !is_recent(self.heard_at, time, TEST_INTERVAL))
-            && !is_recent(self.pinged_at, time, TEST_INTERVAL.max(round_trip));
+            && !is_recent(self.pinged_at, time, TEST_INTERVAL.max(self.ping_reply.1));
         if is_due {
             (self.pinged_at, self.is_prompt) = (Some(time), false);
             self.add_attempt(time);
@@ -172,59 +134,29 @@ impl HolderState {
         is_due
     }
 
-    pub fn is_test_due(&self, time: Duration) -> bool {
-        !is_recent(self.tested_at, time, TEST_INTERVAL)
-    }
-
-    pub fn add_test(&mut self, time: Duration) {
-        (self.tested_at, self.has_pending_pulls) = (Some(time), true);
-        self.add_attempt(time);
-    }
-
     /// Returns whether the list of `version` is due, and if so counts it as requested. It is fetched
-    /// when it changes, and otherwise as `demand` says.
+    /// when it changes, once if it `is_needed`, and repeatedly while it `is_decisive`.
     pub fn take_list_request(
         &mut self,
         time: Duration,
         version: VersionId,
-        demand: ListDemand,
+        is_needed: bool,
+        is_decisive: bool,
     ) -> bool {
-        let list = self.lists.get(&version);
-        let has_changed = self.revision != list.and_then(|list| list.revision)
-            || list.is_some_and(|list| list.has_refusal);
-        let is_needed = match demand {
-            ListDemand::OnChange => list.is_some_and(|list| list.valid_at.is_none()),
-            ListDemand::Once => list.is_none_or(|list| list.valid_at.is_none()),
-            ListDemand::Repeatedly => true,
-        };
-        if !has_changed && !is_needed {
+        if !is_needed && self.revision.is_none() && !self.lists.contains_key(&version) {
             return false;
         }
         let list = self.lists.entry(version).or_default();
-        let interval = match (list.is_pending, has_changed) {
-            (true, _) => SUSPICION_TIMEOUT,
-            (false, true) => Duration::ZERO,
-            (false, false) => LIST_INTERVAL,
+        let is_due = match list.is_pending {
+            true => !is_recent(list.requested_at, time, SUSPICION_TIMEOUT),
+            false if list.has_changed => true,
+            false if list.valid_at.is_some() && !is_decisive => false,
+            false => !is_recent(list.requested_at, time, LIST_INTERVAL),
         };
-        let is_due = !is_recent(list.requested_at, time, interval);
         if is_due {
-            (list.requested_at, list.revision) = (Some(time), self.revision);
-            (list.is_pending, list.has_refusal) = (true, false);
+            (list.requested_at, list.is_pending, list.has_changed) = (Some(time), true, false);
             self.add_attempt(time);
         }
         is_due
-    }
-
-    /// Stores the list that was requested at the real time `requested_at`.
-    pub fn set_list(&mut self, version: VersionId, requested_at: Duration, absences: Absences) {
-        let list = self.lists.entry(version).or_default();
-        if list.valid_at > Some(requested_at) {
-            return;
-        }
-        (list.valid_at, list.is_pending) = (Some(requested_at), false);
-        if *list.absences != absences {
-            // The last test may have asked for leaves that the holder has now listed.
-            (list.absences, self.tested_at) = (Arc::new(absences), None);
-        }
     }
 }

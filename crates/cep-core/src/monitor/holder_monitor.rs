@@ -9,10 +9,9 @@ use cep_messages::liveness::{LateNode, LivenessQuery, LivenessReply};
 use cep_messages::pull::{Absences, ProbeReply};
 use rustc_hash::FxHashMap;
 
-use super::holder::{Evidence, Failure, HolderState, is_recent};
-use super::timeouts::{
-    CHECK_INTERVAL, PROMPT_REPLY_LIMIT, QUERY_INTERVAL, REPORT_DELAY, RunningClock,
-};
+use super::holder::HolderState;
+use super::timeouts::*;
+use crate::running_clock::RunningClock;
 
 /// What the driver must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,8 +84,7 @@ impl HolderMonitor {
 
     /// Returns when the lease of `node` was found expired, if that is still valid evidence.
     pub fn get_loss_time(&self, now: Duration, node: NodeId) -> Option<Duration> {
-        let holder = self.holders.get(&node)?;
-        holder.expired_at.filter(|_| holder.is_lease_expired(now))
+        self.holders.get(&node)?.get_loss_time(now)
     }
 
     /// A pull for `node` has been queued.
@@ -100,31 +98,31 @@ impl HolderMonitor {
     pub fn handle_reply(&mut self, now: Duration, node: NodeId, reply: Reply) {
         let (holder, time) = self.get_holder(now, node);
         holder.has_pending_pulls = reply.has_pending_pulls;
-        let evidence = classify_reply(now, reply.oldest_pull_at);
         let is_answer = reply.oldest_pull_at.is_some() || !reply.has_pending_pulls;
-        holder.add_evidence(time, evidence, is_answer);
+        let is_prompt = now < reply.oldest_pull_at.unwrap_or(now) + PROMPT_REPLY_LIMIT;
+        holder.add_reply(time, is_answer, !is_prompt);
     }
 
     /// Some leaves from `node` have passed their proof.
     pub fn handle_verified_block(&mut self, now: Duration, node: NodeId) {
         let (holder, time) = self.get_holder(now, node);
-        holder.add_evidence(time, Evidence::Strong, true);
+        holder.add_reply(time, true, true);
     }
 
     /// `node` has refused some leaves of `version`.
     pub fn handle_negative_reply(&mut self, now: Duration, node: NodeId, version: VersionId) {
         let (holder, _) = self.get_holder(now, node);
-        holder.lists.entry(version).or_default().has_refusal = true;
+        holder.lists.entry(version).or_default().has_changed = true;
     }
 
     /// A connection to `node` that owed a reply has failed, or a block has failed its proof.
     pub fn handle_error(&mut self, now: Duration, node: NodeId) {
         let (holder, time) = self.get_holder(now, node);
         holder.has_pending_pulls = false;
-        holder.add_failure(time, Failure::Error);
+        holder.add_failure(time);
     }
 
-    /// What was sent to a source has been unacknowledged for [`super::ACKNOWLEDGEMENT_TIMEOUT`], or it has
+    /// What was sent to a source has been unacknowledged for [`ACKNOWLEDGEMENT_TIMEOUT`], or it has
     /// no route. The source is the holder `node`, or else a relay.
     pub fn handle_path_timeout(&mut self, now: Duration, node: Option<NodeId>) {
         let time = self.advance_clock(now);
@@ -142,18 +140,21 @@ impl HolderMonitor {
         sent_at: Duration,
         reply: Option<ProbeReply>,
     ) {
+        self.advance_clock(now);
+        let round_trip = now.saturating_sub(sent_at.max(self.clock.resumed_at));
         let (holder, time) = self.get_holder(now, node);
         let Some(reply) = reply.filter(|reply| reply.node == Some(node)) else {
-            holder.ping_reply = None;
-            return holder.add_failure(time, Failure::Error);
+            holder.ping_reply = Default::default();
+            return holder.add_failure(time);
         };
-        let evidence = classify_reply(now, Some(sent_at));
-        holder.add_evidence(time, evidence, !holder.has_pending_pulls);
-        holder.is_prompt |= evidence == Evidence::Weak;
-        holder.ping_reply = holder
-            .ping_reply
-            .max(Some((sent_at, now.saturating_sub(sent_at))));
-        holder.revision = reply.absence_revision;
+        holder.ping_reply = holder.ping_reply.max((sent_at, round_trip));
+        holder.is_prompt |= round_trip < PROMPT_REPLY_LIMIT;
+        holder.add_reply(
+            time,
+            !holder.has_pending_pulls,
+            round_trip >= PROMPT_REPLY_LIMIT,
+        );
+        holder.set_revision(reply.absence_revision);
     }
 
     /// `node` has answered a [`MonitorAction::ListAbsences`].
@@ -166,12 +167,19 @@ impl HolderMonitor {
         absences: Absences,
     ) {
         let (holder, _) = self.get_holder(now, node);
-        holder.set_list(version, requested_at, absences);
+        let list = holder.lists.entry(version).or_default();
+        if list.valid_at <= Some(requested_at) {
+            (list.valid_at, list.is_pending) = (Some(requested_at), false);
+            if *list.absences != absences {
+                // The last test may have asked for leaves that the holder has now listed.
+                (list.absences, holder.tested_at) = (absences.into(), None);
+            }
+        }
     }
 
     /// A replica has answered a [`MonitorAction::QueryLiveness`].
     pub fn handle_liveness(&mut self, now: Duration, reply: &LivenessReply) {
-        let (time, delay) = (self.advance_clock(now), now.saturating_sub(reply.sent_at));
+        let time = self.advance_clock(now);
         let late_nodes: BTreeMap<_, _> = reply.late_nodes.iter().copied().collect();
         let timely = LateNode {
             heartbeat_age: Some(reply.heartbeat_age),
@@ -181,7 +189,7 @@ impl HolderMonitor {
         for node in self.watched_nodes.iter().take(reply.watched_count) {
             let holder = self.holders.get_mut(node).expect("it is watched");
             let answer = late_nodes.get(node).unwrap_or(&timely);
-            holder.add_liveness(time, now - delay, delay, answer);
+            holder.add_liveness(time, now, reply.sent_at.min(now), answer);
         }
         for (node, late) in late_nodes {
             *self.late_nodes.entry(node).or_default() |=
@@ -189,7 +197,7 @@ impl HolderMonitor {
         }
         for &(node, revision) in &reply.revisions {
             if let Some(holder) = self.holders.get_mut(&node) {
-                holder.revision = Some(revision);
+                holder.set_revision(Some(revision));
             }
         }
     }
@@ -242,13 +250,5 @@ impl HolderMonitor {
             HolderState::default()
         });
         (holder, time)
-    }
-}
-
-/// Returns what bytes show that arrive while a request from `sent_at` is unanswered.
-fn classify_reply(now: Duration, sent_at: Option<Duration>) -> Evidence {
-    match sent_at {
-        Some(sent_at) if now >= sent_at + PROMPT_REPLY_LIMIT => Evidence::Strong,
-        _ => Evidence::Weak,
     }
 }

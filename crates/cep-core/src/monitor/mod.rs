@@ -16,7 +16,7 @@ pub use block_list::BlockList;
 pub(crate) use block_list::collect_test_blocks;
 pub use holder_monitor::{HolderMonitor, MonitorAction, Reply, TestPull};
 pub use timeouts::{
-    ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL, PAUSE_THRESHOLD, QUERY_INTERVAL, RunningClock,
-    SUSPICION_TIMEOUT, UNAVAILABLE_THRESHOLD,
+    ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL, QUERY_INTERVAL, SUSPICION_TIMEOUT,
+    UNAVAILABLE_THRESHOLD,
 };
 pub use watch::{AvailabilityWatch, LeafMap, Scope, UnavailableReason, Verdict};

@@ -101,11 +101,7 @@ impl Reader {
                 return;
             }
             MonitorAction::Ping { .. } if self.answers_pings => {
-                let reply = ProbeReply {
-                    node: Some(NODE),
-                    absence_revision: None,
-                };
-                self.monitor.handle_ping_result(now, NODE, now, Some(reply));
+                self.answer_ping(now);
             }
             MonitorAction::ListAbsences { .. } => {
                 if let Some(absences) = self.absences.clone() {
@@ -116,6 +112,15 @@ impl Reader {
             _ => {}
         }
         self.requests.push(action);
+    }
+
+    fn answer_ping(&mut self, sent_at: Duration) {
+        let reply = ProbeReply {
+            node: Some(NODE),
+            absence_revision: None,
+        };
+        self.monitor
+            .handle_ping_result(self.now, NODE, sent_at, Some(reply));
     }
 
     fn send_reply(&mut self, pull_age_s: Option<u64>, has_pending_pulls: bool) {
@@ -212,6 +217,17 @@ fn pause_postpones_a_report_by_its_duration() {
     reader.now += Duration::from_secs(100);
     assert!(reader.run(4).reported.is_empty());
     assert!(!reader.run(1).reported.is_empty());
+}
+
+#[test]
+fn pause_during_a_ping_does_not_slow_the_later_ones() {
+    let mut reader = Reader::new(&[]);
+    reader.run(9);
+    let sent_at = reader.now;
+    reader.now += Duration::from_secs(100);
+    reader.answer_ping(sent_at);
+    reader.run(20);
+    assert_eq!(reader.requests.len(), 4);
 }
 
 #[test]

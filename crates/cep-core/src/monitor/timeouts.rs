@@ -1,4 +1,4 @@
-//! Every duration of the failure detector, and the clock that measures them.
+//! Every duration of the failure detector.
 
 use std::time::Duration;
 
@@ -22,35 +22,8 @@ pub(super) const PROMPT_REPLY_LIMIT: Duration = Duration::from_secs(2);
 pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval at which a reader updates its watch.
 pub const CHECK_INTERVAL: Duration = Duration::from_millis(400);
-/// A clock that is read this much later than expected shows that the process was paused.
-pub const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 
-/// A clock that stops while its process is paused, or does not read it.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct RunningClock {
-    read_at: Duration,
-    time: Duration,
-}
-
-impl RunningClock {
-    /// Returns a clock whose running time is zero at `now`.
-    pub fn start_at(now: Duration) -> Self {
-        Self {
-            read_at: now,
-            time: Duration::ZERO,
-        }
-    }
-
-    /// Returns the running time at `now`, for a caller that reads it at least every `interval`.
-    pub fn get_time(&self, now: Duration, interval: Duration) -> Duration {
-        let elapsed = now.saturating_sub(self.read_at);
-        let is_pause = elapsed >= interval + PAUSE_THRESHOLD;
-        self.time + if is_pause { interval } else { elapsed }
-    }
-
-    /// Advances the clock to `now`, and returns the running time.
-    pub fn advance(&mut self, now: Duration, interval: Duration) -> Duration {
-        (self.time, self.read_at) = (self.get_time(now, interval), self.read_at.max(now));
-        self.time
-    }
+/// Returns whether `event` has occurred less than `age` before `time`.
+pub(super) fn is_recent(event: Option<Duration>, time: Duration, age: Duration) -> bool {
+    event.is_some_and(|event| time < event + age)
 }

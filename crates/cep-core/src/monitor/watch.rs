@@ -8,9 +8,8 @@ use std::time::Duration;
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
 use cep_messages::pull::{Absence, Absences};
 
-use super::holder::{Failure, ListDemand, is_recent};
 use super::holder_monitor::{HolderMonitor, MonitorAction, TestPull};
-use super::timeouts::{ACKNOWLEDGEMENT_TIMEOUT, QUERY_INTERVAL, REPORT_DELAY, SUSPICION_TIMEOUT};
+use super::timeouts::*;
 
 /// Numbers the leaves that a reader needs. Those numbers are the *positions* of a watch.
 pub trait LeafMap {
@@ -89,6 +88,7 @@ impl WatchedHolder {
 }
 
 /// The availability of the positions that one reader lacks.
+#[derive(Default)]
 pub struct AvailabilityWatch {
     version: VersionId,
     holders: BTreeMap<NodeId, WatchedHolder>,
@@ -114,16 +114,8 @@ impl AvailabilityWatch {
     pub fn new(version: VersionId, started_at: Duration) -> Self {
         Self {
             version,
-            holders: BTreeMap::new(),
             started_at,
-            first_update_at: None,
-            trusted_until: Duration::ZERO,
-            unsupported_since: Vec::new(),
-            listed: RangeSet::new(),
-            recovered: RangeSet::new(),
-            recovered_at: None,
-            arrived_at: None,
-            verdict: Verdict::default(),
+            ..Self::default()
         }
     }
 
@@ -140,10 +132,6 @@ impl AvailabilityWatch {
         }
     }
 
-    pub fn get_start_time(&self) -> Duration {
-        self.started_at
-    }
-
     pub fn get_verdict(&self) -> &Verdict {
         &self.verdict
     }
@@ -151,9 +139,7 @@ impl AvailabilityWatch {
     /// Iterates over the holders that store any of `positions`.
     pub fn iter_holders(&self, positions: &RangeSet) -> impl Iterator<Item = NodeId> {
         let holders = self.holders.iter();
-        holders
-            .filter(|(_, holder)| positions.iter().any(|run| holder.positions.overlaps(&run)))
-            .map(|(&node, _)| node)
+        holders.filter_map(|(&node, holder)| holder.positions.intersects(positions).then_some(node))
     }
 
     /// Iterates over the holders that are not failing or queued, each with its address and those of
@@ -162,18 +148,15 @@ impl AvailabilityWatch {
         &self,
         positions: &RangeSet,
     ) -> impl Iterator<Item = (NodeId, SocketAddr, RangeSet)> {
-        let holders = self
-            .holders
-            .iter()
-            .filter(|(_, holder)| !holder.is_failing && !holder.is_queued);
-        holders.filter_map(|(&node, holder)| {
+        self.holders.iter().filter_map(|(&node, holder)| {
             let served = holder.select_served(positions);
-            (!served.is_empty()).then_some((node, holder.address?, served))
+            let is_usable = !holder.is_failing && !holder.is_queued && !served.is_empty();
+            is_usable.then_some((node, holder.address?, served))
         })
     }
 
     /// Updates the verdict, and queues the actions of `monitor` that the next one needs. Must be
-    /// called every [`CHECK_INTERVAL`](super::CHECK_INTERVAL).
+    /// called every [`CHECK_INTERVAL`].
     pub fn update(
         &mut self,
         now: Duration,
@@ -191,21 +174,16 @@ impl AvailabilityWatch {
         let stalled_at = (monitor.path_timeout_at)
             .filter(|&timeout_at| Some(timeout_at) >= self.first_update_at)
             .map(|timeout_at| timeout_at.saturating_sub(ACKNOWLEDGEMENT_TIMEOUT));
+        let queued_nodes = scope.queued_nodes.unwrap_or(const { &BTreeMap::new() });
         for (&node, holder) in &mut self.holders {
             let (state, _) = monitor.get_holder(now, node);
-            let queued = scope
-                .queued_nodes
-                .and_then(|nodes| nodes.get(&node).copied());
+            let queued = queued_nodes.get(&node).copied();
             holder.may_be_cut_off = state.heard_at < stalled_at;
             let is_silent = state.is_overdue(time)
                 || time >= state.alive_until.max(self.trusted_until)
                 || holder.may_be_cut_off && !is_recent(stalled_at, time, SUSPICION_TIMEOUT);
             (holder.is_queued, holder.is_suspect) = (queued.is_some(), queued.unwrap_or(is_silent));
             holder.is_failing = !holder.is_queued && state.is_failing(time);
-            if state.failure == Some(Failure::Error) {
-                // It may return without some bytes and with no revision, so it needs a list.
-                state.lists.entry(self.version).or_default();
-            }
             if let Some(list) = state.lists.get(&self.version)
                 && !Arc::ptr_eq(&list.absences, &holder.list)
             {
@@ -221,7 +199,8 @@ impl AvailabilityWatch {
         if waited >= QUERY_INTERVAL {
             monitor.request_liveness(now, needs_revisions);
         }
-        self.request_evidence(now, monitor, leaves, missing, scope);
+        let lost = scope.lost_by_leader.map(|lost| lost.intersect(missing));
+        self.request_evidence(now, monitor, leaves, missing, lost.unwrap_or_default());
     }
 
     /// A position becomes unsupported when no holder may serve it, and stays so until one has answered.
@@ -231,11 +210,8 @@ impl AvailabilityWatch {
         if previous != self.verdict.unsupported {
             self.arrived_at = Some(time);
         }
-        let listed = self.collect_positions(missing, |holder| holder.select_absent(|_| true));
-        let suspect = self.collect_positions(missing, |holder| match holder.is_suspect {
-            true => holder.positions.clone(),
-            false => RangeSet::new(),
-        });
+        let listed = self.collect_absent(missing, |_| true);
+        let suspect = self.collect_held(missing, |holder| holder.is_suspect);
         let (mut kept, mut added) = (previous.clone(), suspect.union(&listed));
         for (node, holder) in &self.holders {
             if holder.is_suspect || added.is_empty() && kept.is_empty() {
@@ -243,7 +219,8 @@ impl AvailabilityWatch {
             }
             let served = holder.positions.subtract(&holder.absent);
             added = added.subtract(&served);
-            if holder.is_queued || monitor.holders[node].is_verified(time) {
+            let has_answered = is_recent(monitor.holders[node].heard_at, time, SUSPICION_TIMEOUT);
+            if holder.is_queued || has_answered && !holder.is_failing {
                 kept = kept.subtract(&served);
             }
         }
@@ -276,142 +253,126 @@ impl AvailabilityWatch {
                 self.verdict.report_age = time - (*since + REPORT_DELAY);
             }
         }
-        let is_lost_by = |(node, holder): (&NodeId, &WatchedHolder)| {
-            let (state, held) = (
-                &monitor.holders[node],
-                holder.positions.intersect(&reported),
-            );
-            let listed_at = state
-                .lists
-                .get(&self.version)
-                .and_then(|list| list.valid_at);
-            held.is_empty()
-                || state.is_lease_expired(now)
-                || is_recent(listed_at, now, SUSPICION_TIMEOUT)
-                    && (held.subtract(&holder.select_absent(Absence::is_final))).is_empty()
-        };
-        self.verdict.is_lost = !reported.is_empty() && self.holders.iter().all(is_lost_by);
-        let is_cut_off = |&(node, holder): &(&NodeId, &WatchedHolder)| {
-            let state = &monitor.holders[node];
-            !holder.is_queued
+        (self.verdict.is_lost, self.verdict.cut_off_nodes) = (!reported.is_empty(), Vec::new());
+        for (&node, holder) in &self.holders {
+            let state = &monitor.holders[&node];
+            let list = state.lists.get(&self.version);
+            let mut claimed = holder.positions.intersect(&reported);
+            if is_recent(list.and_then(|list| list.valid_at), now, SUSPICION_TIMEOUT) {
+                claimed = claimed.subtract(&holder.select_absent(Absence::is_final));
+            }
+            self.verdict.is_lost &= claimed.is_empty() || state.get_loss_time(now).is_some();
+            let is_cut_off = holder.is_failing
                 && state.is_overdue(time.saturating_sub(QUERY_INTERVAL))
                 && time < state.alive_until
-                && !holder.select_served(&self.verdict.unsupported).is_empty()
-        };
-        let cut_off = self.holders.iter().filter(is_cut_off);
-        self.verdict.cut_off_nodes = cut_off.map(|(&node, _)| node).collect();
-        self.verdict.reported.clear();
-        for (reason, absence) in [
-            (UnavailableReason::Corrupt, Some(Absence::Damaged)),
-            (UnavailableReason::Missing, Some(Absence::NotHeld)),
-            (UnavailableReason::Unreachable, None),
-        ] {
-            let group = absence.map_or(reported.clone(), |absence| {
-                self.collect_positions(&reported, |holder| {
-                    holder.select_absent(|listed| listed == absence)
-                })
-            });
-            reported = reported.subtract(&group);
-            (self.verdict.reported).extend((!group.is_empty()).then_some((reason, group)));
+                && !holder.select_served(&self.verdict.unsupported).is_empty();
+            self.verdict
+                .cut_off_nodes
+                .extend(is_cut_off.then_some(node));
         }
+        let corrupt = self.collect_absent(&reported, |reason| reason == Absence::Damaged);
+        let rest = reported.subtract(&corrupt);
+        let removed = self.collect_absent(&rest, |reason| reason == Absence::NotHeld);
+        self.verdict.reported = vec![
+            (UnavailableReason::Corrupt, corrupt),
+            (UnavailableReason::Unreachable, rest.subtract(&removed)),
+            (UnavailableReason::Missing, removed),
+        ];
+        self.verdict.reported.retain(|(_, group)| !group.is_empty());
     }
 
-    /// Asks each holder for the cheapest evidence that the verdict lacks: a ping precedes a list and
-    /// a test, so a holder that does not answer gets no handshake.
+    /// Asks each holder for the cheapest evidence that the verdict lacks. A ping precedes a list and a
+    /// test, so a holder that does not answer gets no handshake. A leader has no holder for `lost`.
     fn request_evidence(
-        &mut self,
+        &self,
         now: Duration,
         monitor: &mut HolderMonitor,
         leaves: &impl LeafMap,
         missing: &RangeSet,
-        scope: Scope<'_>,
+        lost: RangeSet,
     ) {
-        let (time, version) = (monitor.time, self.version);
-        // Faults of several holders of one range are sought together, so that their waits do not add up.
-        // Holders can share a file system, so those of a blocked file, or else of its disk, are tested.
-        let select_blocked = |holder: &WatchedHolder| {
-            (holder.select_absent(|reason| reason == Absence::Blocked)).intersect(missing)
-        };
-        let blocked_files = self.collect_positions(missing, select_blocked);
-        let blocked_disks =
-            self.collect_positions(missing, |holder| match select_blocked(holder).is_empty() {
-                true => RangeSet::new(),
-                false => holder.positions.clone(),
-            });
-        let mut doubted = self.collect_positions(missing, |holder| match holder.is_failing {
-            true => holder.positions.clone(),
-            false => holder.select_absent(|reason| reason != Absence::NotPublished),
-        });
-        if let Some(lost) = scope.lost_by_leader {
-            doubted = doubted.union(&lost.intersect(missing));
-        }
+        let (version, unsupported) = (self.version, &self.verdict.unsupported);
+        // The faults of the holders of one range are sought together, so that their waits do not add
+        // up: a failure of one causes a list of the others, and a blocked file a test.
+        let is_blocked = |reason| matches!(reason, Absence::Blocked | Absence::Untested);
+        let blocked = self.collect_absent(missing, is_blocked);
+        let doubted = (self.collect_absent(missing, |reason| reason != Absence::NotPublished))
+            .union(&self.collect_held(missing, |holder| holder.is_failing))
+            .union(&lost);
         for (&node, holder) in &self.holders {
-            let holds = |set: &RangeSet| holder.positions.iter().any(|run| set.overlaps(&run));
-            let Some(address) = holder.address.filter(|_| holds(missing)) else {
+            let is_decisive = holder.positions.intersects(unsupported);
+            let is_skipped = holder.is_queued && (holder.is_suspect || !is_decisive)
+                || holder.is_failing && !is_decisive
+                || !holder.positions.intersects(missing);
+            let Some(address) = holder.address.filter(|_| !is_skipped) else {
                 continue;
             };
-            let is_decisive = holds(&self.verdict.unsupported);
-            if holder.is_queued && (holder.is_suspect || !is_decisive) {
-                continue;
-            }
-            if is_decisive || !holder.is_failing && (holder.is_suspect || holder.may_be_cut_off) {
+            if is_decisive || holder.is_suspect || holder.may_be_cut_off {
                 monitor.request_ping(now, node, address);
             }
-            let (state, _) = monitor.get_holder(now, node);
-            if holder.is_failing && !(is_decisive && state.accepts_requests(time)) {
+            let (state, time) = monitor.get_holder(now, node);
+            if holder.is_failing && !state.accepts_requests(time) {
                 continue;
             }
-            let is_listed = holder
-                .absent
-                .iter()
-                .any(|run| self.verdict.unsupported.overlaps(&run));
-            let demand = if is_listed {
-                ListDemand::Repeatedly
-            } else if holder.is_failing || !is_decisive && holds(&doubted) {
-                ListDemand::Once
-            } else {
-                ListDemand::OnChange
-            };
-            let needs_list = state.take_list_request(time, version, demand);
-            let candidates = match (state.is_test_due(time), holder.is_failing) {
-                (true, true) => &[&self.verdict.unsupported][..],
-                (true, false) if select_blocked(holder).is_empty() => {
-                    &[&blocked_files, &blocked_disks]
-                }
-                (true, false) => &[&blocked_files],
-                _ => &[],
-            };
-            let mut tests = candidates
-                .iter()
-                .map(|positions| leaves.select_test_blocks(&holder.select_served(positions)));
-            let blocks = tests.find(|blocks| !blocks.is_empty()).unwrap_or_default();
-            let test = (!blocks.is_empty()).then(|| {
-                state.add_test(time);
-                MonitorAction::Test(TestPull {
-                    node,
-                    address,
-                    version,
-                    blocks,
-                })
-            });
+            let is_listed = holder.absent.intersects(unsupported);
+            let is_doubted = !is_decisive && holder.positions.intersects(&doubted);
+            let needs_list =
+                state.take_list_request(time, version, holder.is_failing || is_doubted, is_listed);
+            let mut blocks = Vec::new();
+            if !is_recent(state.tested_at, time, TEST_INTERVAL) {
+                let tested = if holder.is_failing {
+                    unsupported
+                } else {
+                    &blocked
+                };
+                blocks = leaves.select_test_blocks(&holder.select_served(tested));
+            }
+            if !blocks.is_empty() {
+                (state.tested_at, state.has_pending_pulls) = (Some(time), true);
+                state.add_attempt(time);
+            }
             // The list goes first: a path that drops the response to the test would hold it up.
-            let list = needs_list.then_some(MonitorAction::ListAbsences {
+            let list = MonitorAction::ListAbsences {
                 node,
                 address,
                 version,
                 requested_at: now,
+            };
+            let test = (!blocks.is_empty()).then_some(TestPull {
+                node,
+                address,
+                version,
+                blocks,
             });
-            monitor.actions.extend(list.into_iter().chain(test));
+            monitor.actions.extend(needs_list.then_some(list));
+            monitor.actions.extend(test.map(MonitorAction::Test));
         }
     }
 
-    /// Returns those of `positions` that `select` returns for any holder.
-    fn collect_positions(
+    /// Returns those of `positions` that any holder lists for a reason that `predicate` accepts.
+    fn collect_absent(
         &self,
         positions: &RangeSet,
-        select: impl Fn(&WatchedHolder) -> RangeSet,
+        predicate: impl Fn(Absence) -> bool,
     ) -> RangeSet {
-        let selected: RangeSet = self.holders.values().flat_map(select).collect();
-        selected.intersect(positions)
+        let absent = self
+            .holders
+            .values()
+            .flat_map(|holder| holder.select_absent(&predicate));
+        absent.collect::<RangeSet>().intersect(positions)
+    }
+
+    /// Returns those of `positions` that have a holder that `predicate` accepts.
+    fn collect_held(
+        &self,
+        positions: &RangeSet,
+        predicate: fn(&&WatchedHolder) -> bool,
+    ) -> RangeSet {
+        let held = self
+            .holders
+            .values()
+            .filter(predicate)
+            .flat_map(|holder| &holder.positions);
+        held.collect::<RangeSet>().intersect(positions)
     }
 }

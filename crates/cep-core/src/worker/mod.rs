@@ -125,6 +125,8 @@ pub struct Worker {
     relayed_ping_at: Option<Duration>,
     /// When a stream that stays idle next pings a holder.
     idle_ping_at: Duration,
+    /// When the caller started to wait for the request.
+    started_at: Duration,
     checked_at: Duration,
     /// The moving average of the time by which the periodic check is late.
     timer_delay: Duration,
@@ -174,6 +176,7 @@ impl Worker {
             has_relay: false,
             relayed_ping_at: Some(started_at + RELAYED_PING_DELAY),
             idle_ping_at: now,
+            started_at,
             checked_at: now,
             timer_delay: Duration::ZERO,
             progress_at: started_at,
@@ -242,7 +245,7 @@ impl Worker {
     /// No leader has answered this run, but one has acknowledged the request in an earlier run.
     pub fn handle_earlier_acknowledgement(&mut self) {
         self.is_acknowledged = true;
-        self.leader.planned_at = self.watch.get_start_time();
+        self.leader.planned_at = self.started_at;
     }
 
     /// The session has ended. Assignments in progress continue.

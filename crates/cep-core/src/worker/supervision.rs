@@ -8,7 +8,8 @@ use cep_messages::dispatch::WorkerReport;
 
 use super::sources::Silence;
 use super::{Action, ReportState, Worker};
-use crate::monitor::{CHECK_INTERVAL, HolderMonitor, PAUSE_THRESHOLD, SUSPICION_TIMEOUT};
+use crate::monitor::{CHECK_INTERVAL, HolderMonitor, SUSPICION_TIMEOUT};
+use crate::running_clock::PAUSE_THRESHOLD;
 
 /// The limit of one sample of the timer's delay.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);

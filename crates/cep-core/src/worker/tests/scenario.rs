@@ -26,6 +26,8 @@ pub const ALL_CELLS: std::ops::Range<u64> = 0..65;
 pub const TICK: Duration = Duration::from_millis(50);
 /// The time from a holder's first blocked read until it lists all files of that disk.
 const BLOCKED_DISK_DELAY: Duration = Duration::from_millis(12_500);
+/// Before that, it lists them as untested for this long.
+const UNTESTED_DURATION: Duration = Duration::from_millis(6500);
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Sources 0 and 1 hold the two segments. Higher indexes are relays.
@@ -514,6 +516,12 @@ impl Scenario {
                 (Some(Fault::Unready), _) => Some(Absence::Unready),
                 (Some(Fault::BlockedDisk), Some(&time)) if self.now >= time + DISK_TIMEOUT => {
                     Some(Absence::TimedOut)
+                }
+                (Some(Fault::BlockedDisk), Some(&time))
+                    if (time.saturating_sub(UNTESTED_DURATION)..time).contains(&self.now)
+                        && self.blocked_at[&(address, 1 - id)] <= self.now =>
+                {
+                    Some(Absence::Untested)
                 }
                 (Some(Fault::BlockedDisk), Some(&time)) if self.now >= time => {
                     Some(Absence::Blocked)
