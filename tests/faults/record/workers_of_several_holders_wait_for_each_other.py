@@ -2,7 +2,7 @@
 
 Trigger: the data ports of 12 holders drop all packets, and they still reach the schedulers (MODE=holder), or the
 workers' host is cut off from all nodes (MODE=workers). WORKER_COUNT workers request disjoint ranges.
-Expected: status 3, since "the request waits up to 60 s for a byte" while routes are tried.
+Expected: an unconfirmed report within 30 s, and status 4 at the stall timeout of 60 s with the ranges, whatever routes are tried.
 CONTROL=1 has one holder.
 """
 
@@ -10,7 +10,7 @@ import collections
 import sys
 
 from core_harness import add_holders
-from record_harness import IS_CONTROL, describe_run, drop_packets
+from record_harness import IS_CONTROL, describe_run, drop_packets, is_cut_off_in_time
 from recorder import MIB, Cluster, Host, enter_namespaces, generate_bytes, get_parameter, pin_to_cores, wait_for_runs
 
 WORKER_COUNT = get_parameter("WORKER_COUNT", 96)
@@ -31,11 +31,12 @@ else:
     worker_host.partition_from(route_host)
 prefix = [*worker_host.prefix, *pin_to_cores(-4, -5, -6)]
 runs = [
-    cluster.start_get("data@v1", f"output-{x}", b"", "a", f"--range={x}:{MIB}", prefix=prefix) for x in range(0, len(data), MIB)
+    cluster.start_get("data@v1", f"output-{x}", b"", "a", f"--range={x}:{MIB}", "--stall-timeout=60s", prefix=prefix)
+    for x in range(0, len(data), MIB)
 ]
 wait_for_runs(runs, get_parameter("TIMEOUT_S", 150))
 states = collections.Counter(run.get_summary().get("state", "running") for run in runs)
 print(dict(states), "durations:", sorted(round(run.get_duration()) for run in runs)[:: max(1, WORKER_COUNT // 12)])
 slowest_run = max(runs, key=lambda run: run.get_duration())
 print(describe_run(slowest_run, slowest_run.started_at), slowest_run.get_summary().get("error"))
-sys.exit(int(states["unavailable"] != WORKER_COUNT))
+sys.exit(int(not all(is_cut_off_in_time(run, 60) for run in runs)))

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,7 +63,7 @@ pub struct Verdict {
 struct WatchedHolder {
     address: Option<SocketAddr>,
     positions: RangeSet,
-    /// Its last list, the positions of that by reason, and their union.
+    /// Its last list, its own positions in that by reason, and their union.
     list: Arc<Absences>,
     absences: BTreeMap<Absence, RangeSet>,
     absent: RangeSet,
@@ -79,11 +80,10 @@ impl WatchedHolder {
         self.positions.intersect(positions).subtract(&self.absent)
     }
 
-    fn select_absent(&self, predicate: impl Fn(Absence) -> bool) -> RangeSet {
+    fn iter_absent(&self, predicate: impl Fn(Absence) -> bool) -> impl Iterator<Item = Range<u64>> {
         let entries = self.absences.iter();
-        let selected = entries.filter(|&(&reason, _)| predicate(reason));
-        let selected: RangeSet = selected.flat_map(|(_, positions)| positions).collect();
-        selected.intersect(&self.positions)
+        (entries.filter(move |&(&reason, _)| predicate(reason)))
+            .flat_map(|(_, positions)| positions)
     }
 }
 
@@ -123,7 +123,7 @@ impl AvailabilityWatch {
     pub fn add_holdings(&mut self, node: NodeId, positions: &RangeSet) {
         let holder = self.holders.entry(node).or_default();
         self.verdict.is_lost &= positions.subtract(&holder.positions).is_empty();
-        holder.positions = holder.positions.union(positions);
+        (holder.positions, holder.list) = (holder.positions.union(positions), Arc::default());
     }
 
     pub fn set_address(&mut self, node: NodeId, address: SocketAddr) {
@@ -189,7 +189,9 @@ impl AvailabilityWatch {
             {
                 holder.list = list.absences.clone();
                 holder.absences = leaves.locate_absences(&holder.list);
-                holder.absent = holder.absences.values().flatten().collect();
+                (holder.absences.values_mut())
+                    .for_each(|set| *set = set.intersect(&holder.positions));
+                holder.absent = holder.iter_absent(|_| true).collect();
             }
         }
         self.update_unsupported(monitor, missing);
@@ -259,7 +261,7 @@ impl AvailabilityWatch {
             let list = state.lists.get(&self.version);
             let mut claimed = holder.positions.intersect(&reported);
             if is_recent(list.and_then(|list| list.valid_at), now, SUSPICION_TIMEOUT) {
-                claimed = claimed.subtract(&holder.select_absent(Absence::is_final));
+                claimed = claimed.subtract(&holder.iter_absent(Absence::is_final).collect());
             }
             self.verdict.is_lost &= claimed.is_empty() || state.get_loss_time(now).is_some();
             let is_cut_off = holder.is_failing
@@ -358,7 +360,7 @@ impl AvailabilityWatch {
         let absent = self
             .holders
             .values()
-            .flat_map(|holder| holder.select_absent(&predicate));
+            .flat_map(|holder| holder.iter_absent(&predicate));
         absent.collect::<RangeSet>().intersect(positions)
     }
 

@@ -34,7 +34,7 @@ pub struct UnavailableExtent {
 pub(super) struct Report {
     groups: Vec<(UnavailableReason, RangeSet)>,
     pub state: ReportState,
-    /// Whether the last announcement has called it confirmed.
+    /// Whether `groups` has been announced as confirmed. Evidence that grows old is not announced.
     was_confirmed: bool,
     /// Whether it has every missing selected byte.
     pub is_exhaustive: bool,
@@ -107,7 +107,8 @@ impl Worker {
             ReportState::Unconfirmed
         };
         let is_confirmed = state == ReportState::Confirmed;
-        if groups != self.report.groups || is_confirmed != self.report.was_confirmed {
+        let was_confirmed = self.report.was_confirmed && groups == self.report.groups;
+        if groups != self.report.groups || is_confirmed && !was_confirmed {
             self.actions.push_back(Action::AnnounceUnavailable);
         }
         self.report = Report {
@@ -116,7 +117,7 @@ impl Worker {
                 && !self.has_selected_leaf(&missing.subtract(&reported)),
             groups,
             state,
-            was_confirmed: is_confirmed,
+            was_confirmed: was_confirmed || is_confirmed,
         };
     }
 

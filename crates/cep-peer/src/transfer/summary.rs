@@ -23,7 +23,7 @@ pub enum TransferEvent {
     Acknowledged(Summary),
     /// Sent at least once a second after the acknowledgement.
     Progress(Summary),
-    /// The unavailable ranges or their confirmation have changed. The transfer goes on with the others.
+    /// The unavailable ranges have changed, or have been confirmed. The transfer goes on with the others.
     Unavailable(Summary),
     /// No byte has arrived for 25 s. Sent every 10 s while that holds.
     Stalled(Summary, Stall),
