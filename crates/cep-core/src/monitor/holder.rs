@@ -32,6 +32,8 @@ pub(super) struct HolderState {
     pub pending_since: Option<Duration>,
     has_failed: bool,
     pub has_pending_pulls: bool,
+    /// Whether its path has timed out since its last reply.
+    pub has_path_timeout: bool,
     pinged_at: Option<Duration>,
     /// The real start and the round trip of its latest answered ping.
     pub ping_reply: (Duration, Duration),
@@ -59,6 +61,7 @@ impl HolderState {
         if self.is_overdue(time) && !self.has_failed {
             self.add_failure(time);
         }
+        self.has_path_timeout = false;
         (self.heard_at, self.alive_until) = (Some(time), time + SUSPICION_TIMEOUT);
         (self.leased_until, self.expired_at) = (time + UNAVAILABLE_THRESHOLD, None);
         if is_answer && (is_strong || !self.has_failed) {

@@ -126,7 +126,8 @@ impl HolderMonitor {
     /// no route. The source is the holder `node`, or else a relay.
     pub fn handle_path_timeout(&mut self, now: Duration, node: Option<NodeId>) {
         let time = self.advance_clock(now);
-        if !node.is_some_and(|node| self.is_failing(node)) {
+        let holder = node.map(|node| self.get_holder(now, node).0);
+        if !holder.is_some_and(|holder| std::mem::replace(&mut holder.has_path_timeout, true)) {
             self.path_timeout_at = Some(time);
         }
     }

@@ -70,8 +70,8 @@ struct WatchedHolder {
     is_suspect: bool,
     is_failing: bool,
     is_queued: bool,
-    /// Whether it has sent nothing since the path to any source stopped. Its heartbeats then prove nothing.
-    may_be_cut_off: bool,
+    /// When the path to any source stopped, if it has sent nothing since. Its heartbeats then prove nothing.
+    cut_off_at: Option<Duration>,
 }
 
 impl WatchedHolder {
@@ -178,10 +178,11 @@ impl AvailabilityWatch {
         for (&node, holder) in &mut self.holders {
             let (state, _) = monitor.get_holder(now, node);
             let queued = queued_nodes.get(&node).copied();
-            holder.may_be_cut_off = state.heard_at < stalled_at;
+            let mut cut_off_times = holder.cut_off_at.into_iter().chain(stalled_at);
+            holder.cut_off_at = cut_off_times.find(|&time| state.heard_at < Some(time));
             let is_silent = state.is_overdue(time)
                 || time >= state.alive_until.max(self.trusted_until)
-                || holder.may_be_cut_off && !is_recent(stalled_at, time, SUSPICION_TIMEOUT);
+                || (holder.cut_off_at).is_some_and(|since| time >= since + SUSPICION_TIMEOUT);
             (holder.is_queued, holder.is_suspect) = (queued.is_some(), queued.unwrap_or(is_silent));
             holder.is_failing = !holder.is_queued && state.is_failing(time);
             if let Some(list) = state.lists.get(&self.version)
@@ -309,7 +310,7 @@ impl AvailabilityWatch {
             let Some(address) = holder.address.filter(|_| !is_skipped) else {
                 continue;
             };
-            if is_decisive || holder.is_suspect || holder.may_be_cut_off {
+            if is_decisive || holder.is_suspect || holder.cut_off_at.is_some() {
                 monitor.request_ping(now, node, address);
             }
             let (state, time) = monitor.get_holder(now, node);

@@ -123,8 +123,10 @@ pub struct Worker {
     /// Whether a relay has answered a pull, and when the pings that this causes are due.
     has_relay: bool,
     relayed_ping_at: Option<Duration>,
-    /// When a stream that stays idle next pings a holder.
-    idle_ping_at: Duration,
+    /// The last holder that has owed a response when its connection made room for another.
+    evicted_holder: Option<(NodeId, SocketAddr)>,
+    /// The earliest time of the next ping of that holder, or by an idle stream.
+    next_ping_at: Duration,
     /// When the caller started to wait for the request.
     started_at: Duration,
     checked_at: Duration,
@@ -175,7 +177,8 @@ impl Worker {
             seed,
             has_relay: false,
             relayed_ping_at: Some(started_at + RELAYED_PING_DELAY),
-            idle_ping_at: now,
+            evicted_holder: None,
+            next_ping_at: now,
             started_at,
             checked_at: now,
             timer_delay: Duration::ZERO,

@@ -175,6 +175,12 @@ impl Worker {
     /// Returns the state of the source at `address`, for which it may close another connection.
     fn open_source(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
         if let Some(evicted) = self.sources.select_evicted(address) {
+            let mut pulls = self
+                .late_pulls
+                .values()
+                .filter(|pull| pull.address == evicted);
+            let holder = pulls.find_map(|pull| Some((pull.node?, evicted)));
+            self.evicted_holder = holder.or(self.evicted_holder);
             self.drop_pulls(evicted);
             self.sources.remove(evicted);
             self.actions.push_back(Action::Disconnect(evicted));

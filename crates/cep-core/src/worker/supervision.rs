@@ -136,6 +136,7 @@ impl Worker {
 
     /// A worker that sends its holders no pull would not notice a partition. One that relays serve
     /// pings some of them once, and a stream that waits for its consumer pings the next periodically.
+    /// A ping also stands in for the connections that are closed before their path could time out.
     fn ping_unused_holders(
         &mut self,
         now: Duration,
@@ -149,14 +150,17 @@ impl Worker {
             pinged.truncate(MAX_RELAYED_PING_COUNT);
         }
         let is_idle = self.pulls.is_empty() && self.has_readable_bytes();
-        if is_idle && now >= self.idle_ping_at {
-            let sources = self.watch.iter_sources(missing);
-            pinged.extend(sources.min_by_key(|(.., positions)| positions.find_next(0)));
+        let mut pinged =
+            Vec::from_iter(pinged.into_iter().map(|(node, address, _)| (node, address)));
+        if now >= self.next_ping_at && (is_idle || self.evicted_holder.is_some()) {
+            self.next_ping_at = now + SUSPICION_TIMEOUT;
+            pinged.extend(self.evicted_holder.take().or_else(|| {
+                let sources = self.watch.iter_sources(missing);
+                let next = sources.min_by_key(|(.., positions)| positions.find_next(0));
+                next.map(|(node, address, _)| (node, address))
+            }));
         }
-        if !is_idle || now >= self.idle_ping_at {
-            self.idle_ping_at = now + SUSPICION_TIMEOUT;
-        }
-        for (node, address, _) in pinged {
+        for (node, address) in pinged {
             monitor.request_ping(now, node, address);
         }
     }

@@ -65,8 +65,8 @@ enum RegistrationState {
     Waiting {
         is_rerun: bool,
     },
-    /// A rerun goes on although the leader has refused it, so the schedulers lack the request.
-    Refused,
+    /// A rerun goes on although a leader has not accepted it, so the schedulers may lack the request.
+    Resumed,
     /// A leader has committed the request, in this run or an earlier one. Its state here is being saved.
     Committed,
     Acknowledged,
@@ -371,9 +371,10 @@ impl Driver {
                 self.attachment
                     .receiver
                     .update(|worker, _| worker.handle_earlier_acknowledgement());
-                self.registration = match self.attachment.session.get_refusal() {
-                    Some(_) => RegistrationState::Refused,
-                    None => RegistrationState::Committed,
+                let session = &self.attachment.session;
+                self.registration = match session.has_leader() || session.get_refusal().is_some() {
+                    true => RegistrationState::Resumed,
+                    false => RegistrationState::Committed,
                 };
                 self.save_holders();
             } else if let Some(refusal) = self.attachment.session.get_refusal() {

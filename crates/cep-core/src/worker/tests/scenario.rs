@@ -96,7 +96,8 @@ enum Request {
 enum Exchange {
     Answer(Request),
     Error(Request, PathError),
-    PathTimeout(Option<NodeId>),
+    /// Of this holder, and whether it is that of a ping.
+    PathTimeout(Option<NodeId>, bool),
 }
 
 /// The connection that carries the pulls of one source. Tests and lists bypass it.
@@ -335,7 +336,12 @@ impl Scenario {
             }
             Action::Probe(address) => self.send_request(address, Request::Probe),
             Action::RefreshHolders if self.lost_cells.is_some() => self.worker.set_holders(&[], []),
-            Action::Disconnect(address) => drop(self.connections.remove(&address)),
+            Action::Disconnect(address) => {
+                self.connections.remove(&address);
+                (self.exchanges).retain(|(_, other, exchange)| {
+                    *other != address || !matches!(exchange, Exchange::PathTimeout(_, false))
+                });
+            }
             _ => {}
         }
     }
@@ -391,7 +397,10 @@ impl Scenario {
             }
             Some(Fault::Partitioned) => {
                 connection.is_stuck = true;
-                (ACKNOWLEDGEMENT_TIMEOUT, Exchange::PathTimeout(node))
+                (
+                    ACKNOWLEDGEMENT_TIMEOUT,
+                    Exchange::PathTimeout(node, is_ping),
+                )
             }
             Some(Fault::DropsLargePackets | Fault::CongestedUplink) if !segments.is_empty() => {
                 connection.is_stuck = true;
@@ -447,7 +456,7 @@ impl Scenario {
             let refuse = |_, _: &ClaimedBlock| absence.map(BlockOutcome::absent);
             let read: Behavior = if absence.is_some() { &refuse } else { behavior };
             match exchange {
-                Exchange::PathTimeout(node) => self.monitor.handle_path_timeout(now, node),
+                Exchange::PathTimeout(node, _) => self.monitor.handle_path_timeout(now, node),
                 Exchange::Answer(Request::Probe) => {
                     self.record_reply(address, None);
                     self.worker.handle_probe_reply(now, address);
