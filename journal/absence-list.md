@@ -58,7 +58,7 @@ same when its monitor finds another inode at a path. A check that is blocked on 
 
 [AA3](bug-aa3-deleted-file-among-many.md) rejected directory watches since they find "no truncation". That was wrong: they report it as `IN_MODIFY`.
 They do miss the move of an ancestor, so those are watched too. After an overflow or a moved directory, the node builds its watches again and
-compares 5,000 local files per step. A node with at most 250 segments takes no inotify instance, since one step of the poll covers them,
+compares 25,000 local files per step. A node with at most 250 segments takes no inotify instance, since one step of the poll covers them,
 and a user has only 128 by default.
 
 ## Revision

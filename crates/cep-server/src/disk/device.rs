@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use cep_messages::pull::Absence;
-use cep_store::holder::{OpenFile, UncachedBlock};
+use cep_store::holder::{BlockFile, HolderStore, UncachedBlock};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
@@ -19,11 +19,12 @@ use super::elevator::{Elevator, Span};
 const STEP_BYTES: u64 = 1 << 20;
 
 struct Waiter {
-    file: Arc<OpenFile>,
+    source: BlockFile,
     completion: oneshot::Sender<()>,
 }
 
 struct DeviceState {
+    store: Arc<HolderStore>,
     calls: Calls,
     lane: Arc<Lane>,
     elevator: Mutex<Elevator<Waiter>>,
@@ -38,8 +39,9 @@ pub(super) struct Device {
 }
 
 impl Device {
-    pub fn start(calls: Calls) -> Self {
+    pub fn start(store: Arc<HolderStore>, calls: Calls) -> Self {
         let state = Arc::new(DeviceState {
+            store,
             calls,
             lane: Arc::default(),
             elevator: Mutex::new(Elevator::new()),
@@ -55,15 +57,13 @@ impl Device {
     /// Waits until `block` has been read. The positions `read_ahead` are read with it.
     pub async fn fetch_block(
         &self,
-        UncachedBlock {
-            file, positions, ..
-        }: UncachedBlock,
+        UncachedBlock { source, positions }: UncachedBlock,
         read_ahead: Range<u64>,
     ) -> Result<(), Absence> {
         let state = &self.state;
         let (completion, completed) = oneshot::channel();
-        let (inode, path) = (file.inode(), file.path().clone());
-        let waiter = Waiter { file, completion };
+        let (inode, path) = (source.file.inode(), source.file.path().clone());
+        let waiter = Waiter { source, completion };
         state
             .elevator
             .lock()
@@ -81,9 +81,9 @@ impl DeviceState {
         loop {
             let depth = self.tuner.lock().get_depth();
             let slots = self.lane.acquire_slots(SLOT_COUNT / depth).await;
-            if let Some((span, file)) = self.select_span() {
-                let (state, path) = (self.clone(), file.path().clone());
-                let read = move || state.read_span(&file, &span);
+            if let Some((span, source)) = self.select_span() {
+                let (state, path) = (self.clone(), source.file.path().clone());
+                let read = move || state.read_span(&source, &span);
                 self.calls.start_call(&self.lane, &path, slots, read);
                 continue;
             }
@@ -96,24 +96,24 @@ impl DeviceState {
         }
     }
 
-    fn select_span(&self) -> Option<(Span, Arc<OpenFile>)> {
+    fn select_span(&self) -> Option<(Span, BlockFile)> {
         let mut elevator = self.elevator.lock();
         let next = elevator.start_span(|waiter| {
-            !waiter.completion.is_closed() && !self.calls.is_stalled(waiter.file.path())
+            !waiter.completion.is_closed() && !self.calls.is_stalled(waiter.source.file.path())
         });
-        let next = next.map(|(span, waiter)| (span, waiter.file.clone()));
+        let next = next.map(|(span, waiter)| (span, waiter.source.clone()));
         if next.is_none() {
             elevator.retain_reads(|waiter| !waiter.completion.is_closed());
         }
         next
     }
 
-    fn read_span(&self, file: &OpenFile, span: &Span) {
+    fn read_span(&self, source: &BlockFile, span: &Span) {
         let mut buffer = Vec::new();
         for run in &span.positions {
             for start in run.clone().step_by(STEP_BYTES as usize) {
                 let end = run.end.min(start + STEP_BYTES);
-                if file.prefetch(start..end, &mut buffer) {
+                if self.store.prefetch(source, start..end, &mut buffer) {
                     self.tuner.lock().record_read(Instant::now(), end - start);
                 }
                 let waiters = self.elevator.lock().advance_span(span, end);

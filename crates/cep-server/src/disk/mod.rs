@@ -286,15 +286,15 @@ impl DiskSource {
             Err(uncached) => uncached,
         };
         let _busy = busy.unwrap_or_else(|| queue.count_as_busy());
-        let read_ahead = uncached.get_positions(pull.get_read_ahead(block));
+        let read_ahead = uncached.source.get_positions(pull.get_read_ahead(block));
         let lane = if pull.is_test {
             lane.clone()
         } else if needs_queue(&uncached, read_ahead.clone()) {
-            let device = self.get_device(uncached.file.device());
+            let device = self.get_device(uncached.source.file.device());
             device.fetch_block(uncached, read_ahead).await?;
             lane.clone()
         } else {
-            let key = (pull.version, uncached.file.device());
+            let key = (pull.version, uncached.source.file.device());
             self.uncached_lanes.lock().entry(key).or_default().clone()
         };
         let (store, request) = (self.store.clone(), pull.clone());
@@ -316,7 +316,7 @@ impl DiskSource {
     }
 
     fn get_device(&self, id: u64) -> Arc<Device> {
-        let start_device = || Arc::new(Device::start(self.calls.clone()));
+        let start_device = || Arc::new(Device::start(self.store.clone(), self.calls.clone()));
         self.devices
             .lock()
             .entry(id)

@@ -91,6 +91,12 @@ impl HolderStore {
             let bound = &copies[0].bound;
             let id = u64::from(bound.id);
             held_ids.push(id..id + 1);
+            if copies
+                .iter()
+                .any(|copy| is_served_whole(copy, &blocked_files))
+            {
+                continue;
+            }
             for (reason, groups) in list_unserved_groups(copies, &blocked_files) {
                 if groups == list_groups(&bound.extent) {
                     absences
@@ -108,6 +114,12 @@ impl HolderStore {
         }
         VersionAbsences { held_ids, absences }
     }
+}
+
+fn is_served_whole(copy: &HeldSegment, blocked_files: &FileAbsences) -> bool {
+    copy.is_intact()
+        && copy.bound.get_absent_groups().is_empty()
+        && !blocked_files.contains_key(copy.bound.source.path.as_path())
 }
 
 /// Returns the groups that none of the `copies` of one segment serves, by reason.

@@ -18,7 +18,8 @@ use parking_lot::MutexGuard;
 use super::binding::BACKUP_EXTENSION;
 use super::file_cache::FileCache;
 use super::groups::{
-    find_differences, format_groups, hash_opened_groups, hash_readable_groups, list_groups,
+    find_differences, format_groups, hash_opened_groups, hash_readable_groups, is_group_readable,
+    list_groups,
 };
 use super::progress::{ProgressClock, record_progress};
 use super::scrub::direct_file::DirectFile;
@@ -120,9 +121,7 @@ impl HeldSegment {
 
     fn is_readable(&self, group: u64) -> bool {
         let mut sources = self.split_by_source((group..group + 1).into());
-        sources.all(|(source, groups)| {
-            hash_readable_groups(source, &self.bound.extent, groups).hashes() != [Hash::default()]
-        })
+        sources.all(|(source, _)| is_group_readable(source, &self.bound.extent, group))
     }
 
     /// Waits for the end of another check, whose steps count as this thread's meanwhile.

@@ -7,6 +7,7 @@ use std::ops::Range;
 use cep_layout::{Extent, GROUP_BYTES, Hash, RangeSet, format_ranges};
 use cep_proof::{GROUP_LEVEL, Row, Tree};
 use rayon::prelude::*;
+use rustix::fs::{Advice, fadvise};
 
 use super::open_file::{ReadAt, restart_call_clock};
 use super::progress::{check_not_cancelled, record_progress};
@@ -98,6 +99,20 @@ pub(super) fn hash_groups(file: &File, source: &SourceFile, extent: &Extent) -> 
         .map(hash_job)
         .collect::<io::Result<_>>()?;
     Ok(Row::new(GROUP_LEVEL, groups, hashes.concat()))
+}
+
+/// Returns whether the bytes of `extent` in `group` can be read. Read-ahead would wait for a bad sector nearby.
+pub(super) fn is_group_readable(source: &SourceFile, extent: &Extent, group: u64) -> bool {
+    File::open(&source.path).is_ok_and(|file| {
+        let _ = fadvise(&file, 0, None, Advice::Random);
+        read_groups(
+            &mut SourceReader::new(&file, source),
+            extent,
+            group..group + 1,
+            &mut Vec::new(),
+        )
+        .is_ok()
+    })
 }
 
 /// Hashes `groups` of `extent` on this thread. An unreadable group gets a hash that matches none.

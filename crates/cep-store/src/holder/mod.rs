@@ -46,6 +46,7 @@ mod store;
 mod stored_tree;
 #[cfg(test)]
 mod tests;
+mod uncached_block;
 mod version;
 mod volatility;
 mod writer;
@@ -63,10 +64,10 @@ pub use pinned::{FetchBlocks, StagedCopies};
 pub use progress::{ProgressClock, record_progress};
 pub use scan::{PublicationSource, Scan};
 pub use scrub::SkippedCopies;
-pub use segment::{CacheMiss, UncachedBlock};
 pub use source_file::FileAbsences;
 pub use stage::StagedPublication;
 pub use store::HolderStore;
+pub use uncached_block::{BlockFile, CacheMiss, UncachedBlock};
 pub use writer::{HolderWriter, UncheckedParts};
 
 /// Runs `work` with a thread pool that ends with it, so that an idle node has no hashing threads.

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use cep_layout::RangeSet;
 use parking_lot::Mutex;
 use rustix::fs::Advice;
 use rustix::io::{Errno, ReadWriteFlags};
@@ -96,8 +95,6 @@ pub struct OpenFile {
     has_nowait: AtomicBool,
     /// Whether `path` is known to lead to another file now.
     pub(super) is_replaced: AtomicBool,
-    /// Where a prefetch has failed with `EIO`. A read of these fails likewise, without a second wait.
-    failed_positions: Mutex<RangeSet>,
 }
 
 impl OpenFile {
@@ -115,7 +112,6 @@ impl OpenFile {
             has_cachestat: AtomicBool::new(true),
             has_nowait: AtomicBool::new(true),
             is_replaced: AtomicBool::new(false),
-            failed_positions: Mutex::default(),
             file,
         })
     }
@@ -137,32 +133,28 @@ impl OpenFile {
         self.has_canonical_path && self.inode == inode
     }
 
-    /// Brings `positions` into the page cache, by reading them into `buffer`. An error is left to
-    /// the read that needs the bytes. Returns false if they were cached already, or are no longer needed.
-    pub fn prefetch(&self, positions: Range<u64>, buffer: &mut Vec<u8>) -> bool {
+    /// Brings `positions` into the page cache, by reading them into `buffer`. Returns false if they
+    /// were cached already, or are no longer needed.
+    pub(super) fn prefetch(&self, positions: Range<u64>, buffer: &mut Vec<u8>) -> io::Result<bool> {
         if self.is_replaced.load(Ordering::Relaxed)
             || self.is_cached(positions.clone()) == Some(true)
         {
-            return false;
+            return Ok(false);
         }
         // The kernel's read-ahead would continue each stream in small reads of its own.
         let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
         let length = (positions.end - positions.start) as usize;
         buffer.resize(buffer.len().max(length), 0);
-        let result = self
-            .file
-            .fill_buffer(&mut buffer[..length], positions.start);
-        if result.as_ref().is_err_and(is_disk_error) {
-            self.failed_positions.lock().insert(positions.clone());
-        }
+        self.file
+            .fill_buffer(&mut buffer[..length], positions.start)?;
         // Some file systems bypass the page cache, and an overlay uses that of another inode.
-        if result.is_ok() && self.count_cached_pages(positions) == Some(0) {
+        if self.count_cached_pages(positions) == Some(0) {
             self.has_cachestat.store(false, Ordering::Relaxed);
             if !self.has_nowait.load(Ordering::Relaxed) {
                 let _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Normal);
             }
         }
-        true
+        Ok(true)
     }
 
     pub(super) fn supports_nonblocking_reads(&self) -> bool {
@@ -235,9 +227,6 @@ impl ReadAt for ModalReader<'_> {
     fn fill_buffer(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         let Self { file, mode } = *self;
         let positions = position..position + buffer.len() as u64;
-        if mode == ReadMode::Blocking && file.failed_positions.lock().overlaps(&positions) {
-            return Err(Errno::IO.into());
-        }
         if file.is_in_memory || mode == ReadMode::Blocking {
             return file.file.fill_buffer(buffer, position);
         }

@@ -5,14 +5,13 @@ mod verified_source;
 
 use std::cell::Cell;
 use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
-use cep_layout::{Hash, RangeSet, SegmentId, intersect_ranges};
+use cep_layout::{Hash, RangeSet, SegmentId};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
-use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource, get_covering_leaves};
+use cep_proof::{Block, GROUP_LEVEL, Node, Tree, TreeSource};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -22,8 +21,8 @@ use super::binding::{BoundSegment, EDGES_EXTENSION};
 use super::check::FailedReads;
 use super::file_cache::FileCache;
 use super::fragment::Fragment;
-use super::groups::{get_covering_groups, get_group_bytes};
-use super::open_file::{ModalReader, OpenFile, ReadMode, is_disk_error};
+use super::groups::get_covering_groups;
+use super::open_file::{ModalReader, ReadMode, is_disk_error};
 use super::progress::ProgressClock;
 use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
@@ -46,35 +45,6 @@ pub(super) struct Health {
     /// The groups of reads that have failed with `EIO`. None is served until it has been read alone.
     #[serde(skip)]
     pub untested_groups: RangeSet,
-}
-
-/// Why a block cannot be read in a [`ReadMode`].
-pub enum CacheMiss {
-    /// It needs at least [`ReadMode::Cached`].
-    MayBlock,
-    Uncached(UncachedBlock),
-}
-
-/// A block of which some bytes are outside the page cache.
-pub struct UncachedBlock {
-    pub file: Arc<OpenFile>,
-    /// The positions in `file` that a read of the block needs.
-    pub positions: RangeSet,
-    segment_offsets: Range<u64>,
-    source: Box<SourceFile>,
-}
-
-impl UncachedBlock {
-    /// Returns the positions in the file of the segment's groups that overlap `leaves`.
-    pub fn get_positions(&self, leaves: Range<u64>) -> Range<u64> {
-        let leaves = intersect_ranges(&leaves, &get_covering_leaves(self.segment_offsets.clone()));
-        if leaves.is_empty() {
-            return 0..0;
-        }
-        let offsets = get_group_bytes(get_covering_groups(leaves));
-        let offsets = intersect_ranges(&offsets, &self.segment_offsets);
-        self.source.get_positions(offsets)
-    }
 }
 
 /// A bound segment and its current health.
@@ -234,32 +204,19 @@ impl HeldSegment {
                 block.encode(&mut source, payload)
             };
         if has_disk_error.get() {
-            let groups: RangeSet = served.iter().map(get_covering_groups).collect();
-            let groups = groups.intersect(&self.bound.list_file_groups());
             files.close(&self.bound.source.path);
-            let mut health = self.health.lock();
-            health.untested_groups = health.untested_groups.union(&groups);
+            self.add_untested_groups(&served.iter().map(get_covering_groups).collect());
         }
         result.map(|_| outcome)
     }
 
-    /// Describes what a read of `request` needs of the published file.
-    pub(super) fn locate_block(
-        &self,
-        files: &FileCache,
-        request: &BlockRequest,
-    ) -> io::Result<UncachedBlock> {
-        let mut block = UncachedBlock {
-            file: files.open(&self.bound.source.path, ReadMode::Cached)?,
-            positions: RangeSet::new(),
-            segment_offsets: self.bound.extent.bounds(),
-            source: Box::new(self.bound.source.clone()),
-        };
-        // A proof may need the other leaves of each group.
-        let runs = request.leaves.iter();
-        let runs = runs.map(|run| block.get_positions(run));
-        block.positions = runs.collect();
-        Ok(block)
+    /// Stops serving those of `groups` that are in a file, until each has been read alone.
+    pub(super) fn add_untested_groups(&self, groups: &RangeSet) {
+        let groups = groups.intersect(&self.bound.list_file_groups());
+        let mut health = self.health.lock();
+        health.untested_groups = health
+            .untested_groups
+            .union(&groups.subtract(&health.damaged_groups));
     }
 
     /// Returns which of `leaves` this copy serves. Does no I/O.

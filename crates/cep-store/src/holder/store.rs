@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::mem::ManuallyDrop;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -23,8 +24,9 @@ use super::groups::get_covering_groups;
 use super::marker::Markers;
 use super::open_file::ReadMode;
 use super::parts::has_publications;
-use super::segment::{CacheMiss, CopyKey, HeldSegment};
+use super::segment::{CopyKey, HeldSegment};
 use super::source_file::FileAbsences;
+use super::uncached_block::{BlockFile, CacheMiss, UncachedBlock};
 use super::version::HeldVersion;
 use super::volatility::CountedCopies;
 use crate::BlockSource;
@@ -251,6 +253,25 @@ impl HolderStore {
         self.unsaved.lock().insert(version);
     }
 
+    fn record_failed_read(&self, version: VersionId, copy: &HeldSegment) {
+        self.newly_damaged.lock().insert((version, copy.get_key()));
+        self.request_announcement(Some(version));
+    }
+
+    /// Brings `positions` of `source` into the page cache, by reading them into `buffer`. Returns
+    /// whether that has needed the disk.
+    pub fn prefetch(
+        &self,
+        source: &BlockFile,
+        positions: Range<u64>,
+        buffer: &mut Vec<u8>,
+    ) -> bool {
+        source.prefetch(positions, buffer).unwrap_or_else(|_| {
+            self.record_failed_read(source.version, &source.copy);
+            true
+        })
+    }
+
     /// Passes the copies in which a failed read has left groups of `block` untested to the monitor.
     /// Returns whether there are any.
     fn record_untested_groups(&self, version: VersionId, block: &BlockRequest) -> bool {
@@ -264,8 +285,7 @@ impl HolderStore {
                 .intersect(&groups)
                 .is_empty()
             {
-                self.newly_damaged.lock().insert((version, copy.get_key()));
-                self.request_announcement(Some(version));
+                self.record_failed_read(version, copy);
                 has_untested = true;
             }
         }
@@ -359,7 +379,7 @@ impl HolderStore {
                 }
                 if mode == ReadMode::Cached
                     && error.kind() == ErrorKind::WouldBlock
-                    && let Ok(uncached) = copy.locate_block(&self.files, block)
+                    && let Ok(uncached) = UncachedBlock::locate(version, copy, &self.files, block)
                 {
                     return Err(CacheMiss::Uncached(uncached));
                 }

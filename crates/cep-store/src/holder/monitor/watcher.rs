@@ -22,7 +22,7 @@ use crate::holder::store::HolderStore;
 use crate::holder::version::HeldVersion;
 
 /// The limit of the local segments that one step returns. Their `stat` needs no server.
-const MAX_SEGMENTS_PER_STEP: usize = 5_000;
+const MAX_SEGMENTS_PER_STEP: usize = 25_000;
 /// The limit of the directories that one step starts to watch.
 const MAX_DIRECTORIES_PER_STEP: usize = 1_000;
 /// The limit of the watches. All programs of a user share `fs.inotify.max_user_watches`.
