@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Replace the random faults by a scenario with many workers and too little of one resource.
     #[arg(long, value_name = "SCENARIO", value_parser = create_overload_parser())]
     overload: Option<Overload>,
+    /// Set the rate of the link in the scenario `holder-link`, in bytes per second.
+    #[arg(long, value_name = "RATE", requires = "overload")]
+    holder_link_rate: Option<f64>,
     /// Make most workers ordered streams, with consumers that are slow or block.
     #[arg(long)]
     streams: bool,
@@ -48,6 +51,7 @@ pub fn run_seeds(arguments: &Arguments) -> bool {
                 seed,
                 overload: arguments.overload,
                 has_streams: arguments.streams,
+                holder_link_bytes_per_s: arguments.holder_link_rate,
                 is_traced,
                 ..Options::default()
             })

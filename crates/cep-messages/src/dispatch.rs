@@ -74,17 +74,26 @@ pub enum WorkerCommand {
     /// The receiver's missing cells that no attached holder has announced as intact. It is sent
     /// periodically, also if it is empty, and so shows that the leader is planning.
     LostCells(RangeSet),
-    /// A stage that has not failed is to carry cells whose holders the receiver cannot reach. It is
-    /// sent periodically while that is so.
-    Rerouting,
-    /// Some lost cells have a relay whose link is saturated, or the node for a route is full of other
-    /// routes. The receiver's turn may be far away.
+    /// Some lost cells have a relay whose link is saturated. The receiver may have to wait for it.
     RelayBusy,
-    /// Echoes [`UnreachableNodes::current`]. If there is a route, [`Self::Rerouting`] precedes it.
-    RoutesChecked(Vec<NodeId>),
     /// Answers a session's first snapshot if some missing cells have no attached holder, and no relay
     /// or cache offers any missing byte. A lack of assignments may only mean that a relay is busy.
     Unrelayed,
+    /// The nodes whose receivers the leader limits. It replaces the previous list, and is repeated
+    /// while it is not empty. An assignment admits the receiver to its sources.
+    Throttled(Vec<ThrottledSource>),
+}
+
+/// A node that has more receivers than it can answer in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ThrottledSource {
+    pub node: NodeId,
+    /// That of its files, its stages and its caches.
+    pub address: SocketAddr,
+    /// Unless it is set, the receiver sends the node nothing. Its outstanding pulls may still be answered.
+    pub is_admitted: bool,
+    /// Whether the node has recently answered no receiver. That replaces the receiver's own tests.
+    pub is_unresponsive: bool,
 }
 
 /// Removes cells from an assignment. Blocks in flight still arrive.
@@ -101,6 +110,8 @@ pub enum WorkerReport {
     Progress(Progress),
     /// It is sent when the `current` nodes change.
     Unreachable(UnreachableNodes),
+    /// The sources that have just answered after a long silence. Unlike a timeout, that shows congestion.
+    LateAnswers(Vec<SocketAddr>),
     Download(Download),
 }
 
@@ -140,7 +151,7 @@ impl WorkerReport {
         match self {
             Self::Snapshot(snapshot) => snapshot.window.as_ref(),
             Self::Progress(progress) => progress.window.as_ref(),
-            Self::Unreachable(_) | Self::Download(_) => None,
+            Self::Unreachable(_) | Self::Download(_) | Self::LateAnswers(_) => None,
         }
     }
 }

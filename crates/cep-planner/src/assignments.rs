@@ -130,12 +130,9 @@ impl Assignments {
         self.accounts[key].active_at = now;
     }
 
-    /// Removes a peer that has no assignments, and returns the receivers that it was serving.
+    /// Removes a peer that has no assignments, and returns the receiver of each load on it.
     pub fn remove_peer(&mut self, key: PeerKey) -> Vec<PeerKey> {
-        let mut children = self.accounts.remove(key).unwrap_or_default().children;
-        children.sort_unstable();
-        children.dedup();
-        children
+        self.accounts.remove(key).unwrap_or_default().children
     }
 
     /// Adds an assignment of `key`, whose `sources` each send a share of its bytes.

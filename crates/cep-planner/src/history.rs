@@ -65,8 +65,6 @@ pub struct History {
     failed_routes: FxHashMap<PeerKey, f64>,
     /// When it last received bytes or needed no route. Routes that failed earlier may have returned.
     pub route_search_at: f64,
-    /// When it last reported new bytes.
-    pub received_at: Option<f64>,
     /// The node of the last stage that was started because the receiver cannot reach a holder.
     pub last_route: PeerKey,
     /// Until when its routes are maintained without a further failure.

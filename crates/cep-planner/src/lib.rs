@@ -9,15 +9,16 @@
 //! |---|---|
 //! | `cells`, `peers`, `caches`, `sampler`, `settings`, `time_scale` | Masks, identities and the time scale |
 //! | `layout`, `storage`, `sample` | The bytes and the holders of a cell |
-//! | `index`, `network`, `history` | Demand and relays; links; a receiver's past sources |
+//! | `index`, `network`, `history`, `admission` | Demand and relays; links; a receiver's past sources; the limit of a node's receivers |
 //! | `flow`, `assignments` | The holders' first copies; the assignments in progress |
 //! | `version`, `state` | All of the above for one term |
-//! | `routing` | The cost model and the admission rule. It only reads the state |
+//! | `routing` | The cost model and the budget. It only reads the state |
 //! | `stages`, `dispatch` | The searches that start stages and issue assignments |
 //! | `planner` | The interface, and the order of the pending work |
 //!
 //! Times inside this crate are seconds since the origin of the caller's clock.
 
+mod admission;
 mod assignments;
 mod caches;
 mod cells;

@@ -1,5 +1,6 @@
 //! The parameters of the dispatch policy. Durations are in *rounds*; see [`crate::time_scale`].
 
+use std::num::NonZeroU16;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, de};
@@ -35,6 +36,8 @@ pub struct Settings {
     pub minimize_mean_wait: bool,
     /// Whether peers with the same IP address are in one location.
     pub host_affinity: bool,
+    /// The number of receivers that an idle node gets before any of them has completed a cell.
+    pub initial_slot_count: NonZeroU16,
 }
 
 impl Default for Settings {
@@ -48,6 +51,7 @@ impl Default for Settings {
             sharing: true,
             minimize_mean_wait: false,
             host_affinity: true,
+            initial_slot_count: const { NonZeroU16::new(4).unwrap() },
         }
     }
 }

@@ -4,8 +4,8 @@
 //! reach their holders.
 
 use cep_layout::{RangeSet, Selection, SelectionItem, VersionId};
-use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand, WorkerCommand};
-use rustc_hash::{FxHashMap, FxHashSet};
+use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
+use rustc_hash::FxHashMap;
 
 use crate::cells::{self, CellCounts, CellMask, RegionId};
 use crate::index::{Region, Role};
@@ -24,11 +24,10 @@ const MAX_REGION_COUNT: usize = 256;
 /// The time without demand, or without a registration, after which a stage is stopped.
 const UNUSED_TIMEOUT_S: f64 = 3.0;
 /// The time for which a stage must have been no worker's route before a route may replace it. Only
-/// a failed route that remains can recover, so this exceeds the time in which its worker confirms a loss.
+/// a failed route that remains can recover, so this exceeds the time in which its worker reports the cells.
 const ROUTE_LEASE_S: f64 = 30.0;
-/// The time after the last byte of a node's stages in which their failed pulls do not rule it out as a
-/// route. A worker's own path to a holder gets the same time before a report.
-const ROUTE_RECOVERY_TIMEOUT_S: f64 = 20.0;
+/// The routes of a worker are maintained for this long after it has last needed one.
+const REROUTING_DURATION_S: f64 = 60.0;
 
 type Masks = Vec<(RegionId, CellMask)>;
 
@@ -44,6 +43,8 @@ pub struct Stage {
     last_used_at: f64,
     /// When it started, or last was a route that had not failed its worker.
     routed_at: f64,
+    /// Whether it has ever been a route.
+    is_route: bool,
 }
 
 #[derive(Debug, Default)]
@@ -95,7 +96,8 @@ fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
     let capacity = uplink.bytes_per_s * state.time_scale.time_left_s;
     let spare_bytes = capacity - state.get_first_copy_bytes(holder) as f64;
     let is_idle = uplink.get_backlog_s() < state.time_scale.round_s
-        && !state.network.is_suspect(state.now, holder);
+        && !state.network.is_suspect(state.now, holder)
+        && !state.gates.is_throttled(holder);
     (is_idle && spare_bytes >= capacity / 3.0).then_some(spare_bytes)
 }
 
@@ -207,7 +209,7 @@ impl Stages {
             for (region, cells) in &mut slice {
                 *cells &= !share.map_or(0, |share| share.get_mask(*region));
             }
-            self.start_stage(state, holder, id, slice);
+            self.start_stage(state, (holder, id), slice, false);
         }
     }
 
@@ -254,16 +256,12 @@ impl Stages {
     }
 
     /// Stages the needed cells of the worker `key` whose holders it keeps failing to reach. Returns
-    /// the command for the worker if some have a stage that has not failed, or wait for one.
-    pub fn stage_unreachable_cells(
-        &mut self,
-        state: &mut State,
-        key: PeerKey,
-    ) -> Option<WorkerCommand> {
+    /// whether some have a stage that has not failed, or wait for one.
+    pub fn stage_unreachable_cells(&mut self, state: &mut State, key: PeerKey) -> bool {
         let mut masks = find_unreachable_cells(state, key);
         if masks.is_empty() {
             state.histories[key].route_search_at = state.now;
-            return None;
+            return false;
         }
         let (id, unreachable) = (
             state.index[key].version,
@@ -279,7 +277,7 @@ impl Stages {
             if !can_carry_cells(state, stage, key, &staged) {
                 state.histories[key].record_failed_route(state.now, stage.holder);
             } else if !staged.is_empty() {
-                stage.routed_at = state.now;
+                (stage.routed_at, stage.is_route) = (state.now, true);
                 carried = carried.union(&cells::collect_cells(staged.into_iter()));
             }
         }
@@ -291,9 +289,12 @@ impl Stages {
         let holder = (!masks.is_empty())
             .then(|| self.select_route(state, key, &masks))
             .flatten();
+        let is_routed = holder.is_some() || !carried.is_empty();
+        if is_routed {
+            state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
+        }
         let Some(holder) = holder else {
-            let has_route = !carried.is_empty() || self.has_recovering_route(state, id, &masks);
-            return has_route.then_some(WorkerCommand::Rerouting);
+            return is_routed;
         };
         if carried.is_empty() && self.count_free_cells(state, holder, id) == 0 {
             // Every remaining stage then delivers or fails, so the wait for it ends.
@@ -303,20 +304,13 @@ impl Stages {
             });
             self.replaced_peers.extend(peers);
         }
-        match self.count_free_cells(state, holder, id) {
-            0 if carried.is_empty() => return Some(WorkerCommand::RelayBusy),
-            0 => {}
-            free_count => {
-                state.histories[key].last_route = holder;
-                self.start_stage(
-                    state,
-                    holder,
-                    id,
-                    take_slice(&mut masks, free_count.div_ceil(2)),
-                );
-            }
+        let free_count = self.count_free_cells(state, holder, id);
+        if free_count > 0 {
+            state.histories[key].last_route = holder;
+            let slice = take_slice(&mut masks, free_count.div_ceil(2));
+            self.start_stage(state, (holder, id), slice, true);
         }
-        Some(WorkerCommand::Rerouting)
+        true
     }
 
     /// Returns the node for the next stage of the worker `key`. A stream needs one per window, so a
@@ -338,6 +332,7 @@ impl Stages {
             .filter(|&&holder| {
                 is_reachable(state, key, holder) && !history.is_route_excluded(state.now, holder)
             })
+            .filter(|&&holder| !state.gates.is_throttled(holder))
             .filter(|&&holder| !self.is_cut_off(state, holder, state.index[key].version, masks))
             .take(16)
             .map(|&holder| {
@@ -355,25 +350,6 @@ impl Stages {
                 )
             })
             .map(|(holder, _)| holder)
-    }
-
-    /// Returns whether a stage is failing to reach the holders of some `masks`, on a node whose stages
-    /// have received bytes within [`ROUTE_RECOVERY_TIMEOUT_S`]. Two resets suffice for such a failure,
-    /// and only a whole assignment ends it, which takes long on a saturated link.
-    fn has_recovering_route(&self, state: &State, version: VersionId, masks: &Masks) -> bool {
-        let stages = self.stages.iter().filter(|stage| stage.version == version);
-        let mut receivers = stages.filter_map(|stage| Some((stage.holder, stage.peer?)));
-        let active_nodes = FxHashSet::from_iter(receivers.clone().filter_map(|(node, peer)| {
-            let received_at = state.histories.get(peer)?.received_at?;
-            (state.now < received_at + ROUTE_RECOVERY_TIMEOUT_S).then_some(node)
-        }));
-        receivers.any(|(node, peer)| {
-            active_nodes.contains(&node)
-                && state.index.get(peer).is_some()
-                && masks
-                    .iter()
-                    .any(|&(region, cells)| select_unreachable(state, peer, region, cells) != 0)
-        })
     }
 
     /// Returns whether a stage of `node` is failing to reach the holders of all `masks`, and each of its
@@ -403,7 +379,13 @@ impl Stages {
         has_failed_stage
     }
 
-    fn start_stage(&mut self, state: &mut State, key: PeerKey, version: VersionId, masks: Masks) {
+    fn start_stage(
+        &mut self,
+        state: &mut State,
+        (key, version): (PeerKey, VersionId),
+        masks: Masks,
+        is_route: bool,
+    ) {
         let cells = cells::collect_cells(masks.into_iter());
         let layout = &state.versions[&version].layout;
         let masks = layout.iter_masks(&cells);
@@ -419,6 +401,7 @@ impl Stages {
         let sequence = state.allocate_sequence_number() & u64::from(u32::MAX);
         let stage_id = state.term << u32::BITS | sequence;
         let index = self.touch_stage(state.now, (key, version, stage_id));
+        self.stages[index].is_route = is_route;
         self.set_cells(state, index, &cells);
         let command = StageCommand::Start {
             stage_id,
@@ -440,6 +423,7 @@ impl Stages {
                 cells: Masks::new(),
                 last_used_at: now,
                 routed_at: now,
+                is_route: false,
             });
             self.stages.len() - 1
         });
@@ -472,7 +456,7 @@ impl Stages {
         }
     }
 
-    /// Stops the stages whose cells nobody needs, and returns their receivers.
+    /// Stops the stages whose cells nobody needs, or whose node has no upload to add. Returns their receivers.
     pub fn stop_unused(&mut self, state: &mut State) -> Vec<PeerKey> {
         for stage in &mut self.stages {
             let has_waiters = |&(id, cells): &(RegionId, CellMask)| {
@@ -481,7 +465,9 @@ impl Stages {
                     !waiters.workers.is_empty() && waiters.counts.select_positive() & cells != 0
                 })
             };
-            if let Some(peer) = stage.peer.filter(|&peer| state.peers.contains(peer))
+            if !stage.is_route && state.gates.is_throttled(stage.holder) {
+                stage.last_used_at = f64::NEG_INFINITY;
+            } else if let Some(peer) = stage.peer.filter(|&peer| state.peers.contains(peer))
                 && (!state.assignments[peer].children.is_empty()
                     || stage.cells.iter().any(has_waiters))
             {

@@ -7,6 +7,7 @@ use cep_messages::dispatch::{StageCommand, WorkerCommand};
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 
+use crate::admission::Gates;
 use crate::assignments::{ActiveAssignment, Assignments};
 use crate::caches::Caches;
 use crate::history::History;
@@ -59,6 +60,7 @@ pub struct State {
     pub index: DemandIndex,
     pub network: Network,
     pub assignments: Assignments,
+    pub gates: Gates,
     pub histories: SecondaryMap<PeerKey, History>,
     pub outputs: VecDeque<(PeerId, Output)>,
     /// The source of assignment IDs, ranks and stage IDs.
@@ -84,6 +86,7 @@ impl State {
             index: DemandIndex::default(),
             network: Network::default(),
             assignments: Assignments::default(),
+            gates: Gates::default(),
             histories: SecondaryMap::new(),
             outputs: VecDeque::new(),
             sequence: 0,
@@ -117,6 +120,10 @@ impl State {
             request.prefers_caches = self.caches.count_caches(request.version) > 0;
             self.index.add_request(key, request);
             self.histories.insert(key, History::default());
+            self.gates.add_receiver(self.now, key, holder);
+        } else if let Some(holder) = peer.node.zip(peer.address) {
+            let slot_count = self.settings.initial_slot_count.get().into();
+            self.gates.add_holder(key, holder, slot_count);
         }
         key
     }
@@ -138,7 +145,11 @@ impl State {
         }
         self.caches.remove(key);
         self.network.remove_peer(key);
-        self.assignments.remove_peer(key)
+        let mut children = self.assignments.remove_peer(key);
+        self.gates.remove_peer(self.now, key, &children);
+        children.sort_unstable();
+        children.dedup();
+        children
     }
 
     pub fn add_assignment(
@@ -148,6 +159,8 @@ impl State {
         shares: impl IntoIterator<Item = (PeerKey, f64)>,
     ) {
         let tables = (&mut self.index, &mut self.network);
+        let shares = shares.into_iter();
+        let shares = shares.inspect(|&(source, _)| self.gates.add_load(self.now, source, key));
         self.assignments
             .insert(tables, self.now, key, assignment, shares);
     }
@@ -157,12 +170,12 @@ impl State {
         key: PeerKey,
         predicate: impl Fn(&ActiveAssignment) -> bool,
     ) -> Vec<ActiveAssignment> {
-        self.assignments.remove(
-            (&mut self.index, &mut self.network),
-            self.now,
-            key,
-            predicate,
-        )
+        let tables = (&mut self.index, &mut self.network);
+        let removed = self.assignments.remove(tables, self.now, key, predicate);
+        for load in removed.iter().flat_map(|assignment| &assignment.loads) {
+            self.gates.remove_load(self.now, load.source, key);
+        }
+        removed
     }
 
     /// Returns the version that the receiver `key` requests.

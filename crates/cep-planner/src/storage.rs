@@ -127,6 +127,10 @@ impl Storage {
         self.shares.keys().copied()
     }
 
+    pub fn is_placed_on(&self, segment: SegmentId, node: NodeId) -> bool {
+        self.placement.get_holders(segment).contains(&node)
+    }
+
     pub fn count_classes(&self) -> usize {
         self.placement.classes().len()
     }

@@ -3,7 +3,8 @@
 Trigger: 96 workers read overlapping ranges from 6 holders behind one link of 12 kB/s, whose queue drops no packet.
 The version is removed after the last request. QUEUE_BYTES selects a shorter queue, and CONTROL=1 a link of 12 MB/s.
 Expected: every download completes, some worker receives a byte every 120 s, and the caches are empty within 35 s.
-These are the limits of the simulator's scenario `holder-link`. The script also prints the delay of the queue.
+These are the limits of the simulator's scenario `holder-link`. Until the last download ends, the requested bytes that
+workers get from the holders' own files must be at least half of the link's capacity. The script also prints the delay of the queue.
 """
 
 import itertools
@@ -21,6 +22,7 @@ CACHED_BYTES, PART_BYTES = 16 * MIB, get_parameter("PART_BYTES", 100_000)
 LINK_BYTES_PER_S = 12_000_000 if IS_CONTROL else get_parameter("LINK_BYTES_PER_S", 12_000)
 QUEUE_BYTES = get_parameter("QUEUE_BYTES", 64 * MIB)
 STALL_LIMIT_S, REMOVAL_LIMIT_S = 120, 35
+MIN_PAYLOAD_SHARE = 0 if IS_CONTROL else 0.5
 
 
 def count_cached_bytes():
@@ -72,6 +74,8 @@ for index in range(WORKER_COUNT):
 wait_for_runs(cluster.runs, get_parameter("TIMEOUT_S", 420))
 times = sorted([started_at, time.monotonic(), *(x for run in cluster.runs for x in iter_progress_times(run))])
 stall_s = max(later - earlier for earlier, later in itertools.pairwise(times))
+payload_bytes = sum(run.get_maximum("received_bytes") - run.get_maximum("relayed_bytes") for run in cluster.runs)
+payload_share = payload_bytes / LINK_BYTES_PER_S / (times[-1] - started_at)
 violations = check_runs("slow link", cluster, cluster.runs)
 
 cluster.run_command("rm", "data@1")
@@ -80,7 +84,8 @@ while count_cached_bytes() > 0 and time.monotonic() < removed_at + 3 * REMOVAL_L
     time.sleep(0.2)
 removal_s, delays_s = time.monotonic() - removed_at, sorted(queue_delays_s)
 print(
-    f"queue delay: median {delays_s[len(delays_s) // 2]:.1f} s, maximum {delays_s[-1]:.1f} s;"
+    f"payload: {payload_share:.0%} of the link; queue delay: median {delays_s[len(delays_s) // 2]:.1f} s, maximum {delays_s[-1]:.1f} s;"
     f" {stall_s:.1f} s without progress; {count_cached_bytes()} cached bytes {removal_s:.1f} s after the removal"
 )
-sys.exit(int(bool(violations["incomplete"] or violations["integrity"]) or stall_s > STALL_LIMIT_S or removal_s > REMOVAL_LIMIT_S))
+is_late = stall_s > STALL_LIMIT_S or removal_s > REMOVAL_LIMIT_S
+sys.exit(int(bool(violations["incomplete"] or violations["integrity"]) or is_late or payload_share < MIN_PAYLOAD_SHARE))

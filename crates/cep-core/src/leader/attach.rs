@@ -157,6 +157,7 @@ impl Leader {
         );
         self.planner
             .add_worker(now, peer, worker.address, worker.version, worker.selection);
+        self.planner.set_credential(peer, caller);
         self.planner
             .set_location(peer, &self.sessions[&session_id].location);
         Ok(Reply::Acknowledged { peer })
@@ -237,6 +238,7 @@ impl Leader {
             kind,
             location,
             has_lost_cells: false,
+            has_throttled_nodes: false,
             timer: now,
         };
         self.sessions.insert(session_id, session);

@@ -5,6 +5,7 @@
 //! overtakes the rest, so that no plan is made with an outdated set of sources.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
 use cep_layout::VersionId;
 use cep_messages::dispatch::{
@@ -70,6 +71,7 @@ struct MergedReports {
     snapshot: Option<Snapshot>,
     progress: Option<Progress>,
     unreachable: Option<UnreachableNodes>,
+    late_sources: Option<Vec<SocketAddr>>,
     download: Option<Download>,
     holdings: BTreeMap<VersionId, Holdings>,
     upload_load: Option<UploadLoad>,
@@ -181,6 +183,9 @@ impl<A> Mailbox<A> {
                 reports.snapshot = Some(snapshot);
             }
             Report::Worker(WorkerReport::Unreachable(nodes)) => reports.unreachable = Some(nodes),
+            Report::Worker(WorkerReport::LateAnswers(addresses)) => {
+                reports.late_sources = Some(addresses);
+            }
             Report::Worker(WorkerReport::Download(download)) => reports.download = Some(download),
             Report::Holder(HolderReport::Holdings(holdings)) => {
                 reports.holdings.insert(holdings.version, holdings);
@@ -196,6 +201,7 @@ impl<A> Mailbox<A> {
             .into_iter()
             .chain(reports.snapshot.map(WorkerReport::Snapshot))
             .chain(reports.progress.map(WorkerReport::Progress))
+            .chain(reports.late_sources.map(WorkerReport::LateAnswers))
             .chain(reports.unreachable.map(WorkerReport::Unreachable))
             .chain(reports.download.map(WorkerReport::Download));
         let holder_reports = (reports.holdings.into_values().map(HolderReport::Holdings))

@@ -1,5 +1,5 @@
-//! Tells each receiver periodically which of its cells have no attached holder, and whether
-//! others are routed around a partition.
+//! Tells each receiver periodically which of its cells have no attached holder, and which nodes are
+//! throttled. It also maintains the receiver's routes around a partition.
 
 use std::time::Duration;
 
@@ -27,15 +27,6 @@ impl Leader {
             && self.planner.is_unrelayed(peer, &snapshot.missing_cells)
         {
             let notice = Notice::Worker(WorkerCommand::Unrelayed);
-            self.outputs.push_back(Output::Notice(session_id, notice));
-        }
-    }
-
-    /// Routes the cells of `session_id` around a partition, and tells it if it has or waits for such a route.
-    pub(super) fn maintain_routes(&mut self, now: Duration, session_id: SessionId) {
-        let peer = self.sessions[&session_id].peer;
-        if let Some(command) = self.planner.reroute_cells(now, peer) {
-            let notice = Notice::Worker(command);
             self.outputs.push_back(Output::Notice(session_id, notice));
         }
     }
@@ -85,9 +76,17 @@ impl Leader {
                     let notice = Notice::Worker(WorkerCommand::RelayBusy);
                     self.outputs.push_back(Output::Notice(session_id, notice));
                 }
+                self.planner.update_direct_slots(now, session.peer, &cells);
+                let sources = self.planner.list_throttled(now, session.peer);
+                let had_any =
+                    std::mem::replace(&mut session.has_throttled_nodes, !sources.is_empty());
+                if had_any || session.has_throttled_nodes {
+                    let notice = Notice::Worker(WorkerCommand::Throttled(sources));
+                    self.outputs.push_back(Output::Notice(session_id, notice));
+                }
                 let notice = Notice::Worker(WorkerCommand::LostCells(cells));
                 self.outputs.push_back(Output::Notice(session_id, notice));
-                self.maintain_routes(now, session_id);
+                self.planner.reroute_cells(now, session.peer);
             }
             self.schedule_lost_cells(now, session_id);
             // One search can take milliseconds.

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use cep_layout::{Location, NodeId, PeerId, Placement, VersionId};
 use cep_messages::cache::derive_cache_peer;
-use cep_messages::dispatch::{Holdings, WorkerCommand, WorkerReport};
+use cep_messages::dispatch::{Holdings, WorkerReport};
 use cep_messages::log::RequestCommand;
 use cep_messages::session::{CloseReason, HolderReport, Notice, Report, Subject};
 use cep_planner::Planner;
@@ -67,6 +67,8 @@ struct Session {
     location: Location,
     /// Whether the last list of a receiver's lost cells had any.
     has_lost_cells: bool,
+    /// Whether the last list of throttled nodes had any.
+    has_throttled_nodes: bool,
     /// The time of a receiver's entry in `Leader::timers`.
     timer: Duration,
 }
@@ -174,10 +176,8 @@ impl Leader {
                 }
                 if is_first && let WorkerReport::Snapshot(snapshot) = &report {
                     self.answer_snapshot(now, session_id, snapshot);
-                } else if let WorkerReport::Unreachable(nodes) = report {
-                    self.maintain_routes(now, session_id);
-                    let notice = Notice::Worker(WorkerCommand::RoutesChecked(nodes.current));
-                    self.outputs.push_back(Output::Notice(session_id, notice));
+                } else if matches!(report, WorkerReport::Unreachable(_)) {
+                    self.planner.reroute_cells(now, session.peer);
                 }
             }
             (Report::ChecksumFailures(count), SessionKind::Receiver { .. }) => {

@@ -54,7 +54,7 @@ impl Worker {
             source
                 .window
                 .record_delivery(now, delivery.wire_bytes, round_trip);
-            source.heard_at = now;
+            source.record_answer(now);
             if pull.node.is_none() {
                 source.relayed_at = now;
             }

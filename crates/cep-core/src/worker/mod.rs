@@ -5,6 +5,7 @@
 //! [`Worker::poll_timeout`]. It passes a response to [`Worker::accept_response`], verifies and stores
 //! it, and calls [`Worker::handle_delivery`]. It also feeds the process's [monitor](crate::monitor).
 
+mod admission;
 mod assignment;
 mod coverage;
 mod deliveries;
@@ -34,6 +35,7 @@ use std::time::Duration;
 use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
 use cep_messages::dispatch::{AssignmentId, UploadLoad, WorkerCommand, WorkerReport};
 
+use admission::ThrottledSources;
 use assignment::{ActiveAssignment, AssignmentKey};
 pub use coverage::ClaimedBlock;
 use coverage::Coverage;
@@ -100,6 +102,7 @@ pub struct Worker {
     late_pulls: BTreeMap<u64, OutstandingPull>,
     pull_count: u64,
     sources: Sources,
+    throttled: ThrottledSources,
     window: DeliveryWindow,
     request_delay: Duration,
     rate_meter: RateMeter,
@@ -161,6 +164,7 @@ impl Worker {
             late_pulls: BTreeMap::new(),
             pull_count: 0,
             sources: Sources::default(),
+            throttled: ThrottledSources::default(),
             window: DeliveryWindow::default(),
             request_delay: Duration::ZERO,
             rate_meter: RateMeter::default(),
@@ -262,10 +266,9 @@ impl Worker {
                 let lost = self.coverage.positions.expand_cells(&cells);
                 self.leader.handle_lost_cells(now, lost);
             }
+            WorkerCommand::Throttled(sources) => self.handle_throttled(now, &sources),
             WorkerCommand::RelayBusy => self.leader.relay_busy_at = Some(now),
-            WorkerCommand::Unrelayed
-            | WorkerCommand::Rerouting
-            | WorkerCommand::RoutesChecked(_) => {}
+            WorkerCommand::Unrelayed => {}
             WorkerCommand::Assign {
                 assignments,
                 revocations,
@@ -285,6 +288,9 @@ impl Worker {
                     }
                     if let Some(node) = message.source.node {
                         self.watch.set_address(node, message.source.address);
+                    }
+                    for source in std::iter::once(&message.source).chain(&message.fallbacks) {
+                        self.throttled.admit(source.address);
                     }
                     self.last_assignment = self.last_assignment.max(Some(message.id));
                     self.add_assignment(ActiveAssignment::from_leader(message, &self.coverage));

@@ -9,6 +9,7 @@ use std::time::Duration;
 use cep_layout::{LEAF_BYTES, NodeId, PeerId};
 use cep_messages::dispatch::Rank;
 
+use super::admission::CONGESTED_PULL_BYTES;
 use super::assignment::AssignmentKey;
 use super::sources::SourceState;
 use super::window::{PullLimits, get_queue_extension};
@@ -120,13 +121,20 @@ impl Worker {
         let assigned = &self.assignments.get(&key)?.sources[source_index];
         let (address, node) = (assigned.address, assigned.node);
         if assigned.pending.is_empty()
+            || self.throttled.is_queued(address)
             || self.has_late_pull(address, node.is_some())
             || !self.has_source_window(now, key, address, limits)
         {
             return None;
         }
+        let source = self.sources.get_mut(address)?;
+        let round_trip = source.window.get_mean_round_trip();
+        let pull_bytes = match self.throttled.is_congested(address, round_trip) {
+            true => source.is_idle().then_some(CONGESTED_PULL_BYTES)?,
+            false => limits.pull_bytes,
+        };
         let assignment = self.assignments.get_mut(&key)?;
-        let blocks = assignment.claim_blocks(source_index, &mut self.coverage, limits.pull_bytes);
+        let blocks = assignment.claim_blocks(source_index, &mut self.coverage, pull_bytes);
         let leaf_count: u64 = blocks.iter().map(|block| block.leaves.count()).sum();
         let byte_count = leaf_count * LEAF_BYTES;
         if byte_count == 0 {

@@ -107,7 +107,9 @@ impl Reporter {
                     (self.synchronized_at, self.snapshot_interval) = (now, MIN_SNAPSHOT_INTERVAL);
                 }
             }
-            WorkerReport::Unreachable(_) | WorkerReport::Download(_) => return,
+            WorkerReport::Unreachable(_)
+            | WorkerReport::Download(_)
+            | WorkerReport::LateAnswers(_) => return,
             WorkerReport::Snapshot(_) => {
                 self.synchronized_at = now;
                 self.snapshot_interval = if self.needs_snapshot {

@@ -15,6 +15,8 @@ const MAX_SOURCE_COUNT: usize = 64;
 const STALL_ROUND_TRIPS: u32 = 16;
 pub const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
+/// An answer that ends this much silence is *late*. A source that only queues a pull answers a probe sooner.
+const LATE_ANSWER_SILENCE: Duration = Duration::from_millis(1500);
 /// The unanswered probes after which a source gets one per [`PROBE_INTERVAL`], so that they cannot
 /// fill a slow link. They never end: only sending reveals a connection that the source has dropped.
 const MAX_PROBE_COUNT: u32 = 5;
@@ -42,6 +44,8 @@ pub(super) struct SourceState {
     probe_round_trip: Duration,
     /// When the source last sent anything, or started to owe a response.
     pub heard_at: Duration,
+    pub has_answered: bool,
+    has_answered_late: bool,
     /// When a relay, a stage or a cache at this address last answered a pull. Those share the
     /// connection with their node's own files.
     pub relayed_at: Duration,
@@ -61,7 +65,16 @@ impl SourceState {
         is_allowed
     }
 
+    /// Records that anything has arrived from the source.
+    pub fn record_answer(&mut self, now: Duration) {
+        self.has_answered_late |= now >= self.heard_at + LATE_ANSWER_SILENCE;
+        (self.heard_at, self.has_answered) = (now, true);
+    }
+
     pub fn handle_probe_reply(&mut self, now: Duration) {
+        if !self.is_idle() {
+            self.record_answer(now);
+        }
         (self.probe_count, self.heard_at) = (self.probe_count.saturating_sub(1), now);
         if let Some(time) = self.unanswered_since.take() {
             self.probe_round_trip = now.saturating_sub(time);
@@ -147,8 +160,17 @@ impl Sources {
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         for state in self.states.values_mut() {
             state.heard_at = now.min(state.heard_at + pause);
+            state.has_answered_late = false;
             state.relayed_at = now.min(state.relayed_at + pause);
         }
+    }
+
+    /// Returns the sources that have answered late since the last call.
+    pub fn take_late(&mut self) -> Vec<SocketAddr> {
+        let late = self.states.iter_mut().filter_map(|(&address, state)| {
+            std::mem::take(&mut state.has_answered_late).then_some(address)
+        });
+        late.collect()
     }
 
     /// Returns the sources that are due for a probe or are slow. Both repeat during a silence: the

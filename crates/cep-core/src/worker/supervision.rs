@@ -34,7 +34,7 @@ impl Worker {
     /// The handshake with `address` has completed, or part of a response has arrived.
     pub fn handle_activity(&mut self, now: Duration, address: SocketAddr) {
         if let Some(source) = self.sources.get_mut(address) {
-            source.heard_at = now;
+            source.record_answer(now);
         }
     }
 
@@ -87,6 +87,7 @@ impl Worker {
         if self.has_readable_bytes() {
             self.progress_at = now;
         }
+        self.check_admission(now);
         self.cancel_superseded_pulls();
         if self.coverage.is_complete() {
             return;
@@ -126,7 +127,10 @@ impl Worker {
         }
         for (address, silence) in self.sources.take_silent(now, round_trip) {
             match silence {
+                _ if self.throttled.is_queued(address) => {}
                 Silence::NeedsProbe => self.actions.push_back(Action::Probe(address)),
+                // The leader moves the work of a throttled node.
+                Silence::Slow if self.throttled.contains(address) => {}
                 Silence::Slow => self.release_source(address),
             }
         }

@@ -9,11 +9,13 @@ mod search;
 
 use std::collections::VecDeque;
 
+use cep_messages::dispatch::WorkerCommand;
 use outbox::Outbox;
 pub use outbox::collect_cells;
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
+use crate::admission::Eviction;
 use crate::assignments::{ActiveAssignment, Piece};
 use crate::cells::RegionId;
 use crate::peers::PeerKey;
@@ -21,7 +23,7 @@ use crate::routing::{
     self, Budget, Draft, First, MAX_ASSIGNMENT_COUNT, RECOVERY_BUDGET_ROUNDS, Router,
 };
 use crate::routing::{create_draft, extend_route, find_route};
-use crate::state::State;
+use crate::state::{Output, State};
 
 /// The number of holders that one step serves at most. It serves half as many receivers.
 const STEP_HOLDER_COUNT: usize = 8;
@@ -69,6 +71,34 @@ impl Dispatcher {
         self.schedules.remove(key);
         self.waiting.remove(key);
         self.outbox.flush(state, key);
+        self.offer_free_slots(state);
+    }
+
+    /// Queues the searches of the receivers that are next at a throttled node.
+    pub fn offer_free_slots(&mut self, state: &State) {
+        for key in state.gates.list_next_receivers(state.now) {
+            self.queue_receiver(state.now, key);
+        }
+    }
+
+    /// Revokes the assignments of receivers that have lost their slots, and tells them so at once.
+    pub fn evict_receivers(&mut self, state: &mut State, evictions: Vec<Eviction>) {
+        for Eviction { receiver, address } in evictions {
+            let uses_node = |assignment: &&ActiveAssignment| {
+                let sources = assignment.loads.iter();
+                let mut sources = sources.filter_map(|load| state.peers.get_source(load.source));
+                sources.any(|source| source.address == address)
+            };
+            let assignments = state.assignments[receiver].assignments.iter();
+            let ids = Vec::from_iter(assignments.filter(uses_node).map(|active| active.id));
+            for revoked in state.remove_assignments(receiver, |active| ids.contains(&active.id)) {
+                self.outbox.revoke(receiver, &revoked);
+            }
+            self.outbox.flush(state, receiver);
+            let sources = state.gates.list_throttled(state.now, receiver);
+            state.send(receiver, Output::Worker(WorkerCommand::Throttled(sources)));
+            self.queue_receiver(state.now, receiver);
+        }
     }
 
     pub fn has_orphans(&self) -> bool {
@@ -209,6 +239,8 @@ impl Dispatcher {
                 .min(get_max_retry_s(state));
             schedule.retry_at =
                 state.now + pause_s.max(state.time_scale.active_count as f64 / MAX_RETRIES_PER_S);
+            state.gates.end_search(state.now, key);
+            self.offer_free_slots(state);
         }
         self.finish_dispatch(state, key);
     }

@@ -179,7 +179,11 @@ fn propose_receiver(
             Role::Relay if is_shared => 2.0 * f64::from(request.shape.density),
             _ => 0.0,
         };
-        (surplus > 0.0).then_some((
+        (surplus > 0.0
+            && state
+                .gates
+                .request_slot(state.now, holder, waiter.key, false))
+        .then_some((
             surplus + relay_value,
             (Member { cells, ..*waiter }, surplus),
         ))

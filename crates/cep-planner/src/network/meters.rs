@@ -55,6 +55,12 @@ impl UploadMeter {
         }
     }
 
+    /// Returns the bytes that the peer has sent between its last report and `load`.
+    pub fn count_new_bytes(&self, load: UploadLoad) -> u64 {
+        let byte_count = load.sent_bytes.saturating_sub(self.load.sent_bytes);
+        self.load_at.map_or(0, |_| byte_count)
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.recent_busy_s > SATURATED_BUSY_SHARE * self.recent_elapsed_s
     }

@@ -165,6 +165,13 @@ impl Planner {
         }
     }
 
+    /// Sets the name of the credential of a worker. The slots of a throttled node rotate between those.
+    pub fn set_credential(&mut self, peer: PeerId, credential: &str) {
+        if let Some(key) = self.find_receiver(peer) {
+            self.state.gates.set_credential(key, credential);
+        }
+    }
+
     /// Removes a peer, and finds new sources for the assignments that it was serving.
     pub fn remove_peer(&mut self, now: Duration, peer: PeerId) {
         self.state.now = now.as_secs_f64();

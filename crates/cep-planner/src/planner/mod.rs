@@ -9,7 +9,8 @@ mod status;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cep_layout::{PeerId, VersionId};
+use cep_layout::{PeerId, RangeSet, VersionId};
+use cep_messages::dispatch::ThrottledSource;
 use slotmap::SecondaryMap;
 
 use crate::dispatch::Dispatcher;
@@ -19,10 +20,13 @@ use crate::routing::Budget;
 use crate::settings::Settings;
 use crate::stages::Stages;
 use crate::state::{Output, State};
+use crate::version::Version;
 pub use status::Throughput;
 
 /// The interval of the periodic work, unless that is more than half a round or less than 1/16.
 const TICK_S: f64 = 0.1;
+/// The number of a receiver's first lost segments for which it waits at detached nodes.
+const MAX_SCANNED_SEGMENT_COUNT: usize = 1024;
 
 /// The demand for a run of cells.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -134,6 +138,30 @@ impl Planner {
         }
     }
 
+    /// Lets `peer` wait for the throttled nodes that are detached and store some of its `lost_cells`.
+    pub fn update_direct_slots(&mut self, now: Duration, peer: PeerId, lost_cells: &RangeSet) {
+        let Some(key) = self.find_receiver(peer) else {
+            return;
+        };
+        let state = &mut self.state;
+        let Version {
+            layout, storage, ..
+        } = &state.versions[&state.index[key].version];
+        let is_needed = |node| {
+            (layout.iter_masks(lost_cells))
+                .flat_map(|(region, cells)| layout.iter_segments(region, cells))
+                .take(MAX_SCANNED_SEGMENT_COUNT)
+                .any(|(segment, _)| storage.is_placed_on(segment, node))
+        };
+        (state.gates).update_direct_slots(now.as_secs_f64(), key, is_needed);
+    }
+
+    /// Returns the nodes whose receivers are limited, and whether `peer` is one of those.
+    pub fn list_throttled(&self, now: Duration, peer: PeerId) -> Vec<ThrottledSource> {
+        let list = |key| self.state.gates.list_throttled(now.as_secs_f64(), key);
+        self.find_receiver(peer).map(list).unwrap_or_default()
+    }
+
     fn find_receiver(&self, peer: PeerId) -> Option<PeerKey> {
         self.state
             .peers
@@ -167,6 +195,9 @@ impl Planner {
     fn run_tick(&mut self, now: Duration, is_stable: bool) {
         (self.joined_count, self.joined_bulk_count) = (0, 0);
         let state = &mut self.state;
+        let evictions = state.gates.update_throttles(state.now);
+        self.dispatcher.evict_receivers(state, evictions);
+        self.dispatcher.offer_free_slots(state);
         for id in state.active_versions.clone() {
             let get_rate = |holder| state.network.get_uplink(holder).bytes_per_s;
             if state.settings.first_copy_flow

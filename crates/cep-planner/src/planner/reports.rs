@@ -5,7 +5,7 @@ use std::time::Duration;
 use cep_layout::{PeerId, RangeSet};
 use cep_messages::dispatch::{
     AssignmentId, AssignmentResult, Progress, Shortfall, ShortfallCause, Snapshot, UploadLoad,
-    WorkerCommand, WorkerReport,
+    WorkerReport,
 };
 use cep_messages::liveness::MAX_WATCHED_NODE_COUNT;
 
@@ -24,8 +24,6 @@ use crate::state::State;
 const MAX_TRANSIT_S: f64 = 1.0;
 /// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
 const HOLDER_EXCLUSION_S: f64 = 5.0;
-/// The routes of a worker are maintained for this long after it has last needed one.
-const REROUTING_DURATION_S: f64 = 60.0;
 
 impl Planner {
     /// Applies a report of a worker or a stage.
@@ -48,6 +46,13 @@ impl Planner {
             }
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
+            WorkerReport::LateAnswers(addresses) => {
+                let state = &mut self.state;
+                for &address in addresses {
+                    let evictions = state.gates.record_late_answer(state.now, address, key);
+                    self.dispatcher.evict_receivers(state, evictions);
+                }
+            }
             WorkerReport::Download(_) => {}
             WorkerReport::Unreachable(nodes) => {
                 let failed_nodes = &mut self.state.histories[key].failed_nodes;
@@ -62,10 +67,12 @@ impl Planner {
     }
 
     /// Routes the cells whose holders the worker `peer` cannot reach through other nodes, and replaces
-    /// routes that have failed. Returns the command for the worker if it has a route or waits for one.
-    pub fn reroute_cells(&mut self, now: Duration, peer: PeerId) -> Option<WorkerCommand> {
+    /// routes that have failed. Returns whether the worker has a route or waits for one.
+    pub fn reroute_cells(&mut self, now: Duration, peer: PeerId) -> bool {
         self.state.now = now.as_secs_f64();
-        let key = self.find_receiver(peer)?;
+        let Some(key) = self.find_receiver(peer) else {
+            return false;
+        };
         let state = &mut self.state;
         // A node gets a new key with each attachment.
         let history = &mut state.histories[key];
@@ -75,11 +82,9 @@ impl Planner {
             .collect();
         if state.now >= history.rerouted_until && history.unreachable_holders.is_empty() {
             history.route_search_at = state.now;
-            return None;
+            return false;
         }
-        let command = self.stages.stage_unreachable_cells(state, key)?;
-        state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
-        Some(command)
+        self.stages.stage_unreachable_cells(state, key)
     }
 
     /// Applies the upload counters of a holder.
@@ -87,6 +92,9 @@ impl Planner {
         let state = &mut self.state;
         state.now = now.as_secs_f64();
         if let Some((key, _)) = state.peers.find_holder(peer) {
+            let meter = state.network.find_upload_meter(key);
+            let byte_count = meter.map_or(0, |meter| meter.count_new_bytes(load));
+            state.gates.record_sent_bytes(state.now, key, byte_count);
             state
                 .network
                 .record_upload(state.now, &state.time_scale, key, load);
@@ -135,8 +143,8 @@ impl Planner {
         let new_bytes = progress.held_bytes.saturating_sub(old_bytes.unwrap_or(0));
         record_rates(state, key, progress, new_bytes);
         if new_bytes > 0 {
+            state.gates.record_progress(state.now, key);
             state.histories[key].route_search_at = state.now;
-            state.histories[key].received_at = Some(state.now);
         }
         let completed_masks = collect_masks(state, key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {
@@ -150,6 +158,11 @@ impl Planner {
         let relieved_sources = state
             .assignments
             .trim((&mut state.index, &mut state.network), key);
+        if state.index[key].role != Role::Stage {
+            for &(source, _) in &relieved_sources {
+                state.gates.record_completion(state.now, source);
+            }
+        }
         let mut ended = state.remove_assignments(key, |assignment| {
             assignment.pieces.is_empty() || results.iter().any(|result| result.id == assignment.id)
         });
@@ -168,8 +181,8 @@ impl Planner {
         // With several unreachable replicas, there is always another one to assign.
         let is_stuck =
             !self.dispatcher.reassign(state, key, &ended, budget_rounds) || new_bytes == 0;
-        if is_stuck && has_failure && self.stages.stage_unreachable_cells(state, key).is_some() {
-            state.histories[key].rerouted_until = state.now + REROUTING_DURATION_S;
+        if is_stuck && has_failure {
+            self.stages.stage_unreachable_cells(state, key);
         }
         if has_failure || has_orphan {
             self.dispatcher.outbox.flush(state, key);
@@ -261,6 +274,7 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
             continue;
         };
         let duration_s = match shortfall.cause {
+            ShortfallCause::Failed if state.gates.is_congested(state.now, source) => continue,
             ShortfallCause::Failed => {
                 if state.histories[key].record_failure(state.now, source) {
                     state.network.record_failure(state.now, source);

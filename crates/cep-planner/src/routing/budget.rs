@@ -1,4 +1,4 @@
-//! The admission rule: a receiver takes a route whose cost is below its budget.
+//! A receiver takes a route whose cost is below its budget.
 //!
 //! The budget falls with the receiver's *lead*: the time for which its assigned work lasts at the
 //! rate that it needs to finish with the job. At a saturated source all receivers therefore have the

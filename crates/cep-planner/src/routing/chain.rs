@@ -63,6 +63,7 @@ fn has_free_holder(router: &Router<'_>, region: (RegionId, &Region), cells: Cell
         let backlog_rounds = uplink.get_backlog_s() / router.state.time_scale.round_s;
         let get_value = || get_first_copy_value(router.version, region, cells, uplink.price);
         (replica.intact | replica.damaged) & cells != 0
+            && router.request_slot(replica.holder)
             && backlog_rounds - get_value().max(0.0) < router.budget.rounds
     })
 }

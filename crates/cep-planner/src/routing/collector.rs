@@ -82,6 +82,7 @@ pub fn collect_candidates(
     if router.request.prefers_caches {
         collector.withdraw_cached_cells();
     }
+    collector.withdraw_relayed_cells();
     collector.add_last_resorts();
     collector.limit_relays(source, quota);
     router.add_work(1 + 2 * collector.result.list.len());
@@ -97,6 +98,10 @@ impl Collector<'_> {
     ) -> Candidate {
         let (router, now) = (self.router, self.state.now);
         let offered = self.cells & cells & router.get_allowed_cells(key, self.id);
+        let backlog_s = match router.request_slot(key) {
+            true => router.network.get_backlog_s(key, router.key),
+            false => f64::INFINITY,
+        };
         Candidate {
             key,
             entry,
@@ -107,8 +112,7 @@ impl Collector<'_> {
             points: Points::MAX,
             is_dense: true,
             is_suspect: router.network.is_suspect(now, key) || router.history.is_suspect(now, key),
-            backlog_rounds: router.network.get_backlog_s(key, router.key)
-                / self.state.time_scale.round_s,
+            backlog_rounds: backlog_s / self.state.time_scale.round_s,
         }
     }
 
@@ -353,6 +357,24 @@ impl Collector<'_> {
                     }
                 }
             }
+        }
+    }
+
+    /// Keeps throttled nodes from sending the cells that a usable worker has or is receiving.
+    fn withdraw_relayed_cells(&mut self) {
+        let is_throttled = |source: &Candidate| self.state.gates.is_throttled(source.key);
+        if !self.subtracted.is_empty() || !self.result.list.iter().any(is_throttled) {
+            return;
+        }
+        let workers = self.region.relays.workers.iter().take(SCAN_COUNT);
+        let relayed = workers
+            .filter(|relay| relay.is_dense && relay.key != self.router.key)
+            .map(|relay| self.create_candidate(relay.key, Some(relay.entry), relay.cells))
+            .filter(|relay| !relay.is_suspect)
+            .fold(0, |cells, relay| cells | relay.offered);
+        for source in self.result.list.iter_mut().filter(|it| is_throttled(it)) {
+            source.offered &= !relayed;
+            source.held &= !relayed;
         }
     }
 

@@ -164,6 +164,7 @@ fn add_fallbacks(router: &Router<'_>, draft: &mut Draft) {
         let holders = replicas
             .map(|replica| (replica.holder, replica.intact))
             .filter(|&(holder, _)| !state.network.is_suspect(state.now, holder))
+            .filter(|&(holder, _)| !state.gates.is_throttled(holder))
             .map(|(holder, intact)| (holder, intact & router.get_allowed_cells(holder, region)));
         while legs.len() < max_count {
             let is_listed = |holder| legs.iter().any(|leg| leg.source == holder);

@@ -1,4 +1,4 @@
-//! The cost model and the admission rule. They find the cheapest route of some cells to one
+//! The cost model and the budget. They find the cheapest route of some cells to one
 //! receiver, and change nothing. All costs are in rounds.
 
 mod budget;

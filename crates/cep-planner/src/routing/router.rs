@@ -94,6 +94,12 @@ impl<'a> Router<'a> {
         !self.history.get_excluded_cells(now, source, region)
     }
 
+    /// Returns whether the gate of `source` admits the receiver.
+    pub fn request_slot(&self, source: PeerKey) -> bool {
+        let (gates, now) = (&self.state.gates, self.state.now);
+        gates.request_slot(now, source, self.key, self.is_replacement)
+    }
+
     /// Returns the size of an assignment from `source`.
     pub fn get_target_bytes(&self, source: PeerKey) -> f64 {
         if self.budget.is_small || self.is_replacement {

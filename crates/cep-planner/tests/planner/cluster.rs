@@ -308,6 +308,11 @@ impl Cluster {
         self.send_report(peer, &WorkerReport::Snapshot(snapshot));
     }
 
+    pub fn report_late_answer(&mut self, peer: PeerId, source: PeerId) {
+        let addresses = vec![self.get_address(source)];
+        self.send_report(peer, &WorkerReport::LateAnswers(addresses));
+    }
+
     fn send_report(&mut self, peer: PeerId, report: &WorkerReport) {
         for _ in 0..self.draw_delivery_count() {
             self.planner.handle_report(self.now, peer, report);
@@ -334,14 +339,11 @@ impl Cluster {
                 receiver.assignments.extend(assignments);
             }
             Output::Worker(
-                WorkerCommand::LostCells(_)
-                | WorkerCommand::Rerouting
-                | WorkerCommand::RelayBusy
-                | WorkerCommand::RoutesChecked(_)
-                | WorkerCommand::Unrelayed,
+                WorkerCommand::LostCells(_) | WorkerCommand::RelayBusy | WorkerCommand::Unrelayed,
             ) => {
                 panic!("the leader sends these")
             }
+            Output::Worker(WorkerCommand::Throttled(_)) => {}
             Output::Holder(StageCommand::Start {
                 stage_id,
                 version,

@@ -1,5 +1,6 @@
 //! Checks what the planner assigns, and that every request with a source completes.
 
+mod admission;
 mod caches;
 mod cluster;
 mod rates;
@@ -71,6 +72,7 @@ fn completes_despite_lost_messages_deaths_and_elections() {
                 2..5 => cluster.remove_peer(worker),
                 5..9 => drop(cluster.blocked_pairs.insert((worker, source))),
                 9..15 => cluster.run_tick(),
+                15..22 if seed % 2 == 1 => cluster.report_late_answer(worker, PeerId(seed % 4)),
                 _ => {}
             }
         }

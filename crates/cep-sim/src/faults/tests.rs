@@ -175,50 +175,31 @@ fn seeds_with_rare_faults_keep_every_promise() {
 }
 
 #[test]
-#[ignore = "the link collapses without admission control"]
-fn superseded_pulls_do_not_fill_a_slow_holder_link() {
-    run_holder_link_seeds([5_000_061, 5_000_164, 5_000_174, 5_000_193]);
-}
-
-#[test]
-fn removal_passes_the_queue_of_a_slow_holder_link() {
-    run_holder_link_seeds([5_000_145]);
+fn slow_holder_link_keeps_every_promise() {
+    run_holder_link_seeds(
+        None,
+        [5_000_061, 5_000_145, 5_000_164, 5_000_174, 5_000_193],
+    );
 }
 
 #[test]
 #[should_panic = "Liveness"]
 fn workers_progress_behind_a_very_slow_holder_link() {
-    assert_kept_behind_holder_link(Promise::Liveness, 4_000.0, 5_000_193);
+    run_holder_link_seeds(Some(4_000.0), 5_000_193..5_000_293);
 }
 
 #[test]
-#[ignore = "the link collapses without admission control"]
+#[ignore = "a link of 6 kB/s still collapses in some seeds"]
 fn removal_passes_the_queue_of_a_very_slow_holder_link() {
-    assert_kept_behind_holder_link(Promise::CacheRemoval, 6_000.0, 5_000_145);
+    run_holder_link_seeds(Some(6_000.0), 5_000_145..5_000_245);
 }
 
-/// Any change of the product changes the run of a seed, so this tries 100 from `first_seed` on.
-fn assert_kept_behind_holder_link(promise: Promise, bytes_per_s: f64, first_seed: u64) {
-    for seed in first_seed..first_seed + 100 {
-        let options = Options {
-            seed,
-            overload: Some(Overload::HolderLink),
-            holder_link_bytes_per_s: Some(bytes_per_s),
-            ..Options::default()
-        };
-        if let Err(violation) = run_simulation(options) {
-            // Each of these two has its own test.
-            let is_known = matches!(violation.promise, Promise::Liveness | Promise::CacheRemoval);
-            assert!(is_known && violation.promise != promise, "{violation}");
-        }
-    }
-}
-
-fn run_holder_link_seeds(seeds: impl IntoIterator<Item = u64>) {
+fn run_holder_link_seeds(bytes_per_s: Option<f64>, seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
         let options = Options {
             seed,
             overload: Some(Overload::HolderLink),
+            holder_link_bytes_per_s: bytes_per_s,
             ..Options::default()
         };
         run_simulation(options).unwrap_or_else(|violation| panic!("{violation}"));

@@ -1,5 +1,6 @@
 //! Scripted scenarios for one worker. The simulator covers random faults across many.
 
+mod admission;
 mod availability;
 mod confirmation;
 mod deadlines;

@@ -1,0 +1,129 @@
+//! What a worker tells the leader about congestion, and how it treats a throttled node.
+
+use cep_layout::{LEAF_BYTES, NodeId};
+use cep_messages::dispatch::ThrottledSource;
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Admission {
+    Admitted,
+    Queued,
+    Unresponsive,
+}
+
+/// Runs for `duration_s` with a leader that throttles both holders.
+fn run_throttled(scenario: &mut Scenario, admission: Admission, duration_s: u32) {
+    let sources = [0, 1].map(|index| ThrottledSource {
+        node: NodeId(index.into()),
+        address: get_source(index).address,
+        is_admitted: admission == Admission::Admitted,
+        is_unresponsive: admission == Admission::Unresponsive,
+    });
+    for _ in 0..duration_s {
+        let command = WorkerCommand::Throttled(sources.into());
+        scenario.worker.handle_command(scenario.now, command);
+        scenario.run(SECOND, &serve_all);
+    }
+}
+
+/// Returns the number of all messages to holders.
+fn count_requests(scenario: &Scenario) -> usize {
+    let is_query = |action: &&MonitorAction| matches!(action, MonitorAction::QueryLiveness(_));
+    let actions = scenario.monitor_actions.iter();
+    actions.filter(|action| !is_query(action)).count()
+        + scenario.count_actions(|action| matches!(action, Action::Pull(_) | Action::Probe(_)))
+}
+
+#[test]
+fn only_an_answer_after_a_long_silence_is_reported() {
+    let is_report =
+        |action: &Action| matches!(action, Action::Report(WorkerReport::LateAnswers(_)));
+    for (fault, is_expected) in [
+        (Fault::Slow(SECOND), false),
+        (Fault::Slow(2 * SECOND), true),
+        (Fault::Partitioned, false),
+        (Fault::DropsLargePackets, false),
+    ] {
+        let mut scenario = Scenario::new();
+        scenario.set_fault(0, fault);
+        scenario.assign(1, 0..24, &[0]);
+        scenario.run(10 * SECOND, &serve_all);
+        assert_eq!(
+            scenario.count_actions(is_report) > 0,
+            is_expected,
+            "{fault:?}"
+        );
+    }
+}
+
+#[test]
+fn queued_worker_sends_nothing_and_reports_nothing() {
+    let mut scenario = Scenario::new();
+    // Either would otherwise cause requests: lost cells, and a pull without an answer.
+    scenario.lost_cells = Some(ALL_CELLS.into());
+    scenario.set_fault(0, Fault::Slow(100 * SECOND));
+    scenario.assign(1, 0..24, &[0]);
+    scenario.run(TICK, &serve_all);
+    let request_count = count_requests(&scenario);
+
+    run_throttled(&mut scenario, Admission::Queued, 60);
+
+    assert_eq!(count_requests(&scenario), request_count);
+    let is_disconnect = |action: &Action| matches!(action, Action::Disconnect(_));
+    assert_eq!(scenario.count_actions(is_disconnect), 1);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+    assert_eq!(scenario.worker.describe_stall().reason, StallReason::Queued);
+}
+
+#[test]
+fn queued_worker_reports_a_node_that_answers_nobody() {
+    let mut scenario = Scenario::new();
+    run_throttled(&mut scenario, Admission::Unresponsive, 13);
+    assert_ne!(scenario.list_unavailable().0, RangeSet::new());
+    assert_eq!(count_requests(&scenario), 0);
+    run_throttled(&mut scenario, Admission::Queued, 1);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
+fn queued_worker_completes_without_a_leader() {
+    let mut scenario = Scenario::new();
+    run_throttled(&mut scenario, Admission::Queued, 5);
+    scenario.lost_cells = None;
+    scenario.run(12 * SECOND, &serve_all);
+    scenario.assert_complete();
+}
+
+#[test]
+fn assignment_admits_a_queued_worker() {
+    let mut scenario = Scenario::new();
+    run_throttled(&mut scenario, Admission::Queued, 1);
+    scenario.assign(1, ALL_CELLS, &[0, 1]);
+    scenario.run(SECOND, &serve_all);
+    assert_ne!(scenario.served[0], RangeSet::new());
+}
+
+#[test]
+fn admitted_worker_neither_tests_a_silent_node_nor_returns_its_work() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(0, Fault::Slow(100 * SECOND));
+    scenario.assign(1, 0..24, &[0]);
+    run_throttled(&mut scenario, Admission::Admitted, 30);
+    let is_query = |action: &MonitorAction| matches!(action, MonitorAction::QueryLiveness(_));
+    assert!(scenario.monitor_actions.iter().all(is_query));
+    assert_eq!(scenario.list_shortfall_causes(), []);
+}
+
+#[test]
+fn congested_node_gets_one_small_pull_at_a_time() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(0, Fault::Slow(SECOND));
+    run_throttled(&mut scenario, Admission::Admitted, 1);
+    scenario.assign(1, 0..24, &[0]);
+    run_throttled(&mut scenario, Admission::Admitted, 5);
+    let byte_count = scenario.served[0].count() * LEAF_BYTES;
+    assert!((8 << 10..=20 << 10).contains(&byte_count), "{byte_count}");
+}
