@@ -156,8 +156,7 @@ impl Fetch {
             lane: self.lane,
             runtime: self.driver.runtime.clone(),
         };
-        let is_parallel = self.lane == Lane::Bulk;
-        let request = Request::Pull { pull, is_parallel };
+        let request = Request::Pull(pull);
         (self.attempts).push(Exchange::start(&self.driver, route, request));
     }
 }

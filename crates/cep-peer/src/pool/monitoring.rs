@@ -197,8 +197,7 @@ fn create_test_request(test: &TestPull) -> Request {
         is_test: true,
         ..Pull::new(test.version, blocks.collect())
     };
-    let is_parallel = false;
-    Request::Pull { pull, is_parallel }
+    Request::Pull(pull)
 }
 
 async fn verify_test(driver: Arc<Driver>, test: TestPull, mut exchange: Exchange) {

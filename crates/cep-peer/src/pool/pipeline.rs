@@ -91,6 +91,10 @@ impl Pipeline {
         self.queue.len() + self.sent.len()
     }
 
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
     /// Returns whether another pull would wait for those of other readers, which a relay may defer.
     pub fn is_full(&self) -> bool {
         !self.is_direct && self.count_pulls() >= MAX_SENT_PULL_COUNT
@@ -115,8 +119,8 @@ impl Pipeline {
 
     pub fn add_request(&mut self, recipient: Recipient, request: Request) {
         match request {
-            Request::Pull { pull, .. } if pull.is_test => self.queue.push_front((recipient, pull)),
-            Request::Pull { pull, .. } => self.queue.push_back((recipient, pull)),
+            Request::Pull(pull) if pull.is_test => self.queue.push_front((recipient, pull)),
+            Request::Pull(pull) => self.queue.push_back((recipient, pull)),
             Request::ListAbsences(version) => {
                 self.lists.push_back((recipient, version));
                 if self.lists.len() == 1 {
@@ -259,9 +263,8 @@ impl Pipeline {
     /// Returns the unanswered requests that have a reader, for another connection.
     pub fn into_requests(self) -> impl Iterator<Item = (Recipient, Request)> {
         let sent = self.sent.into_values().flat_map(|sent| sent.members);
-        let is_parallel = false;
-        let pulls = (sent.chain(self.queue))
-            .map(move |(recipient, pull)| (recipient, Request::Pull { pull, is_parallel }));
+        let pulls =
+            (sent.chain(self.queue)).map(|(recipient, pull)| (recipient, Request::Pull(pull)));
         let lists = self.lists.into_iter();
         let lists = lists.map(|(recipient, version)| (recipient, Request::ListAbsences(version)));
         lists

@@ -33,11 +33,7 @@ pub struct Route {
 
 pub enum Request {
     /// Its ID is the reader's. The pull has another one on the wire.
-    Pull {
-        pull: Pull,
-        /// Whether it may go on a further connection, so that several threads decrypt.
-        is_parallel: bool,
-    },
+    Pull(Pull),
     ListAbsences(VersionId),
 }
 

@@ -16,9 +16,10 @@ use super::request::{Event, Lane, Request, Route};
 
 /// A connection is closed once no reader has used it for this long.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// One connection carries what one core can decrypt, so each reader may add this many to a source.
-/// See `journal/data-path.md`.
-const CONNECTIONS_PER_READER: usize = 2;
+/// The outstanding bytes from which readers spread over several connections to a source, and from
+/// which even one reader does. A source reads no more than the latter ahead for one connection.
+const SHARED_CONNECTION_BYTES: u64 = 1 << 20;
+const FAST_CONNECTION_BYTES: u64 = 8 << 20;
 
 /// Identifies a connection.
 #[derive(Clone, Copy)]
@@ -62,28 +63,37 @@ impl SourceEntry {
         (self.connections.iter()).any(|connection| connection.pipeline.count_pulls() > 0)
     }
 
-    /// Returns the index of the connection for `request`, or none if it needs a new one.
-    fn select_connection(&self, now: Duration, route: &Route, request: &Request) -> Option<usize> {
+    /// Returns the index of the least loaded connection for `route`, or none if it needs a new one.
+    fn select_connection(&self, now: Duration, route: &Route) -> Option<usize> {
         let eligible = self.connections.iter().enumerate();
         let eligible = eligible.filter(|(_, connection)| route.can_use(connection));
-        let mut usable = eligible.clone().filter(|(_, connection)| {
+        let usable = eligible.clone().filter(|(_, connection)| {
             !connection.is_stalled(now) && !connection.pipeline.is_full()
         });
-        let Some(first) = usable.next() else {
-            // A reader that is waiting opens no further connection, so failure adds no load.
+        let least_loaded = usable.min_by_key(|(_, connection)| connection.pipeline.count_pulls());
+        // A reader that is waiting opens no further connection, so failure adds no load.
+        let awaited = || {
             let mut stalled = eligible.filter(|(_, connection)| connection.is_stalled(now));
-            let awaited = stalled.rfind(|(_, connection)| connection.pipeline.has_reader());
-            return (awaited.filter(|_| route.lane != Lane::Monitor)).map(|(index, _)| index);
+            stalled.rfind(|(_, it)| route.lane != Lane::Monitor && it.pipeline.has_reader())
         };
-        if !matches!(request, Request::Pull { is_parallel, .. } if *is_parallel) {
-            return Some(first.0);
-        }
-        let loads = std::iter::once(first).chain(usable);
-        let loads = loads.map(|(index, connection)| (connection.pipeline.count_pulls(), index));
-        let (pull_count, index) = loads.min()?;
-        let thread_count = route.runtime.metrics().num_workers();
-        let limit = thread_count.min(self.bulk_reader_count * CONNECTIONS_PER_READER);
-        (pull_count == 0 || eligible.count() >= limit).then_some(index)
+        least_loaded.or_else(awaited).map(|(index, _)| index)
+    }
+
+    /// Returns whether connection `index` is so busy that another one would let a further thread
+    /// decrypt. Each reader may have one, and a fast reader two. See `journal/data-path.md`.
+    fn needs_parallel_connection(&self, now: Duration, route: &Route, index: usize) -> bool {
+        let limit = match self.connections[index].pipeline.get_sent_bytes() {
+            ..SHARED_CONNECTION_BYTES => return false,
+            SHARED_CONNECTION_BYTES..FAST_CONNECTION_BYTES => self.bulk_reader_count,
+            _ => 2 * self.bulk_reader_count,
+        };
+        let eligible = self
+            .connections
+            .iter()
+            .filter(|connection| route.can_use(connection));
+        route.lane == Lane::Bulk
+            && !self.connections[index].is_stalled(now)
+            && eligible.count() < limit.min(route.runtime.metrics().num_workers())
     }
 }
 
@@ -163,7 +173,14 @@ impl PoolState {
 
     pub fn add_request(&mut self, now: Duration, route: &Route, to: Recipient, request: Request) {
         let entry = self.sources.entry(route.source).or_default();
-        let index = match entry.select_connection(now, route, &request) {
+        let selected = entry.select_connection(now, route);
+        let is_busy =
+            selected.is_some_and(|index| entry.needs_parallel_connection(now, route, index));
+        let has_spare_descriptor = || {
+            let counts = self.sources.values().map(|entry| entry.connections.len());
+            counts.sum::<usize>() < self.connection_limit
+        };
+        let index = match selected.filter(|_| !(is_busy && has_spare_descriptor())) {
             Some(index) => index,
             None if self.is_closed => return,
             None => self.open_connection(now, route),

@@ -10,11 +10,13 @@ use cep_proof::Anchors;
 use cep_transport::credentials::{Authority, DEFAULT_VALIDITY};
 use cep_transport::{Connection, Endpoint, Role};
 use tokio::net::TcpListener;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 
 const NODE: NodeId = NodeId(7);
+/// Below the timeout of unused connections.
+const TEST_TIMEOUT: Duration = Duration::from_secs(40);
 
 struct Fixture {
     pool: Pool,
@@ -44,17 +46,20 @@ struct Reader {
 impl Reader {
     /// Sends pull 1 for a leaf of `segment`.
     fn send_pull(&self, segment: u32) {
+        self.send_large_pull(segment, 1);
+    }
+
+    fn send_large_pull(&self, segment: u32, leaf_count: u64) {
         let block = BlockRequest {
             segment,
-            leaves: (0..1).into(),
+            leaves: (0..leaf_count).into(),
             anchors: Anchors::root(),
         };
         let pull = Pull {
             id: 1,
             ..Pull::new(VersionId(1), vec![block])
         };
-        let is_parallel = false;
-        self.channel.send(Request::Pull { pull, is_parallel });
+        self.channel.send(Request::Pull(pull));
     }
 
     async fn expect_response(&mut self, segment: u32) {
@@ -96,7 +101,8 @@ impl Fixture {
     }
 
     async fn accept(&self) -> Connection {
-        let (socket, _) = self.listener.accept().await.unwrap();
+        let accept = timeout(TEST_TIMEOUT, self.listener.accept());
+        let (socket, _) = accept.await.expect("no connection").unwrap();
         self.endpoint.accept(socket, 1 << 20).await.unwrap()
     }
 
@@ -107,12 +113,15 @@ impl Fixture {
 
 /// Returns the next request other than a probe.
 async fn read_request(connection: &mut Connection) -> Option<ToSource> {
-    loop {
-        match connection.reader.read().await {
-            Ok(ToSource::Probe) => {}
-            result => return result.ok(),
+    let read = async {
+        loop {
+            match connection.reader.read().await {
+                Ok(ToSource::Probe) => {}
+                result => return result.ok(),
+            }
         }
-    }
+    };
+    timeout(TEST_TIMEOUT, read).await.expect("no request")
 }
 
 async fn read_pull(connection: &mut Connection) -> Pull {
@@ -205,6 +214,23 @@ async fn unanswered_pulls_of_other_readers_do_not_hold_up_a_pull() {
     other.expect_response(2).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn busy_readers_spread_over_one_connection_per_thread() {
+    let fixture = Fixture::new().await;
+    let (readers, mut connections) = (
+        [(); 3].map(|()| fixture.create_reader(Lane::Bulk)),
+        Vec::new(),
+    );
+    for (segment, reader) in (0..).zip(&readers) {
+        reader.send_large_pull(segment, 4096);
+        if segment < 2 {
+            connections.push(fixture.accept().await);
+        }
+        let pull = read_pull(&mut connections[segment as usize % 2]).await;
+        assert_eq!(pull.blocks[0].segment, segment);
+    }
+}
+
 #[tokio::test]
 async fn pull_is_repeated_once_if_its_idle_connection_was_closed() {
     let fixture = Fixture::new().await;
@@ -295,6 +321,5 @@ async fn pool_is_shared_by_one_credential_and_closes_with_its_last_handle() {
 
     drop(fixture.pool);
 
-    let closure = tokio::time::timeout(Duration::from_secs(60), read_request(&mut connection));
-    assert_eq!(closure.await, Ok(None));
+    assert_eq!(read_request(&mut connection).await, None);
 }

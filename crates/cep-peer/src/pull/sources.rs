@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use cep_core::source_choice::Source;
 use cep_core::worker::{PathError, PlannedPull};
-use cep_layout::LEAF_BYTES;
 use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{BlockRequest, Pull};
 use tokio::time::timeout;
@@ -15,8 +14,6 @@ use super::{Receiver, ReceiverState};
 use crate::pool::{Channel, Event, Handler, Lane, Request, Response, Route};
 use crate::source::select_read_ahead;
 
-/// The size from which a pull may go on a further connection. The window allows it from about 100 MB/s.
-const MIN_PARALLEL_PULL_BYTES: u64 = 1 << 20;
 /// How long a receiver waits for a source's check of a corrupt block before it pulls again.
 const CHECK_WAIT: Duration = Duration::from_secs(1);
 
@@ -52,7 +49,6 @@ impl Receiver {
             address: planned.address,
             holder: planned.node,
         };
-        let has_spare_thread = state.sources.len() < self.runtime.metrics().num_workers();
         let SourceHandle {
             channels,
             responses,
@@ -77,15 +73,7 @@ impl Receiver {
             channels.push(self.pool.open_channel(route, handler));
             channels.len() - 1
         });
-        let leaf_count: u64 = planned
-            .blocks
-            .iter()
-            .map(|block| block.leaves.count())
-            .sum();
-        channels[index].send(Request::Pull {
-            is_parallel: has_spare_thread && leaf_count * LEAF_BYTES >= MIN_PARALLEL_PULL_BYTES,
-            pull: self.prepare_pull(planned),
-        });
+        channels[index].send(Request::Pull(self.prepare_pull(planned)));
     }
 
     fn prepare_pull(&self, planned: PlannedPull) -> Pull {

@@ -39,6 +39,41 @@ async fn batch_has_each_result_at_the_index_of_its_read() {
     assert!(get_bytes(3) == content);
 }
 
+#[tokio::test]
+async fn waiting_readers_do_not_hold_up_another_on_their_connection() {
+    let content = generate_bytes(3, 8_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let start_stream = |download_limit| {
+        let options = PeerOptions {
+            download_limit,
+            no_relay: true,
+            ..PeerOptions::default()
+        };
+        let query = Query {
+            version: "ocean@v1".parse().unwrap(),
+            paths: Vec::new(),
+            patterns: Vec::new(),
+        };
+        let window = StreamOptions {
+            window_bytes: 1 << 20,
+            ..StreamOptions::default()
+        };
+        let client = Client::with_peer_options(config.clone(), options).unwrap();
+        client.stream(query, window)
+    };
+    // One has a consumer that stops, and the other would take two hours.
+    let mut waiting = [None, Some(1000)].map(start_stream);
+    for stream in &mut waiting {
+        stream.try_next().await.unwrap();
+    }
+
+    let blocks = start_stream(None).try_collect::<Vec<_>>();
+
+    let blocks = tokio::time::timeout(Duration::from_secs(120), blocks).await;
+    assert!(blocks.unwrap().unwrap().concat() == content);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn download_reuses_the_path_of_a_completed_or_cancelled_call() {
     let content = generate_bytes(2, 1_000_000);
