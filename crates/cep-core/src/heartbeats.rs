@@ -101,6 +101,13 @@ impl HeartbeatTable {
         (is_alive || self.get_healthy_duration(now) >= LEASE_TIMEOUT).then_some(is_alive)
     }
 
+    /// Returns whether the holder `node` has been silent for so long that its bytes count as lost.
+    pub fn is_holder_lost(&self, now: Duration, node: NodeId) -> bool {
+        let lease_start = self.entries.get(&node).map(|entry| entry.lease_start);
+        let time = self.clock.get_time(now, NODE_HEARTBEAT_INTERVAL);
+        time >= lease_start.unwrap_or_default() + UNAVAILABLE_THRESHOLD
+    }
+
     /// Answers `query`, whose `watched_nodes` must be the whole list.
     pub fn answer_query(&self, now: Duration, query: &LivenessQuery) -> LivenessReply {
         let mut reply = LivenessReply {
@@ -110,10 +117,7 @@ impl HeartbeatTable {
             late_nodes: Vec::new(),
             revisions: Vec::new(),
         };
-        let (time, unknown) = (
-            self.clock.get_time(now, NODE_HEARTBEAT_INTERVAL),
-            Entry::default(),
-        );
+        let unknown = Entry::default();
         for &node in &query.watched_nodes {
             let entry = self.entries.get(&node).unwrap_or(&unknown);
             let heartbeat_age = entry
@@ -129,7 +133,7 @@ impl HeartbeatTable {
                     renewal_age: entry
                         .renewed_at
                         .map(|renewed_at| now.saturating_sub(renewed_at)),
-                    is_expired: time >= entry.lease_start + UNAVAILABLE_THRESHOLD,
+                    is_expired: self.is_holder_lost(now, node),
                 };
                 reply.late_nodes.push((node, late));
             }

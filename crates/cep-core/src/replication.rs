@@ -3,6 +3,9 @@
 //! A copy counts, group by group, only while the incarnation that has reported it is alive and not
 //! draining. Announcements and the placement are never evidence. A file that several nodes publish
 //! is one copy. The edge groups of a replica, and a copy on volatile storage, are none.
+//!
+//! Bytes are *lost* only by facts: each holder says that it lacks them, or its lease has expired.
+//! Bytes without a copy that are not lost are *untested*.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,6 +24,7 @@ struct VerifiedCopy {
     incarnation: PeerId,
     intact_keys: RangeSet,
     damaged_keys: RangeSet,
+    untested_keys: RangeSet,
     uncounted_keys: RangeSet,
     published_keys: BTreeMap<FileIdentity, RangeSet>,
     /// For each node that has reported earlier, the keys that both have in the same file.
@@ -31,6 +35,8 @@ struct VerifiedCopy {
 pub struct BatchCopies {
     pub batch: SegmentBatch,
     copies: Vec<VerifiedCopy>,
+    /// The keys that each holder lacks by its own latest word, and the incarnation that has said so.
+    absences: BTreeMap<NodeId, (PeerId, RangeSet)>,
     /// The target of each download that has lacked keys and could not reach a source.
     failed_targets: Vec<NodeId>,
 }
@@ -40,6 +46,7 @@ impl BatchCopies {
         Self {
             batch,
             copies: Vec::new(),
+            absences: BTreeMap::new(),
             failed_targets: Vec::new(),
         }
     }
@@ -52,12 +59,14 @@ impl BatchCopies {
         segments: &RangeSet,
         report: &CopyReport,
     ) {
+        self.add_absences(node, incarnation, segments, report);
         let keys = get_group_keys(segments);
         let mut copy = VerifiedCopy {
             node,
             incarnation,
             intact_keys: keys.subtract(&report.missing_keys),
             damaged_keys: report.damaged_keys.clone(),
+            untested_keys: report.untested_keys.clone(),
             uncounted_keys: report.uncounted_keys.clone(),
             published_keys: report.published_keys.clone(),
             shared_keys: BTreeMap::new(),
@@ -67,13 +76,14 @@ impl BatchCopies {
         }
         for earlier in self.copies.extract_if(.., |copy| copy.node == node) {
             if earlier.incarnation == incarnation {
-                copy.intact_keys = copy.intact_keys.union(&earlier.intact_keys.subtract(&keys));
-                copy.damaged_keys = copy
-                    .damaged_keys
-                    .union(&earlier.damaged_keys.subtract(&keys));
-                copy.uncounted_keys = copy
-                    .uncounted_keys
-                    .union(&earlier.uncounted_keys.subtract(&keys));
+                for (current, earlier) in [
+                    (&mut copy.intact_keys, earlier.intact_keys),
+                    (&mut copy.damaged_keys, earlier.damaged_keys),
+                    (&mut copy.untested_keys, earlier.untested_keys),
+                    (&mut copy.uncounted_keys, earlier.uncounted_keys),
+                ] {
+                    *current = current.union(&earlier.subtract(&keys));
+                }
                 for (file, earlier_keys) in earlier.published_keys {
                     let file_keys = copy.published_keys.entry(file).or_default();
                     *file_keys = file_keys.union(&earlier_keys.subtract(&keys));
@@ -93,9 +103,29 @@ impl BatchCopies {
         self.copies.push(copy);
     }
 
+    /// Records only what `report` says that `node` lacks. That needs no check.
+    pub fn add_absences(
+        &mut self,
+        node: NodeId,
+        incarnation: PeerId,
+        segments: &RangeSet,
+        report: &CopyReport,
+    ) {
+        let mut keys = report.missing_keys.subtract(&report.untested_keys);
+        if let Some((_, earlier)) = self
+            .absences
+            .get(&node)
+            .filter(|entry| entry.0 == incarnation)
+        {
+            keys = keys.union(&earlier.subtract(&get_group_keys(segments)));
+        }
+        self.absences.insert(node, (incarnation, keys));
+    }
+
     /// Forgets what `node` has reported.
     pub fn remove_report(&mut self, node: NodeId) {
         self.copies.retain(|copy| copy.node != node);
+        self.absences.remove(&node);
     }
 
     /// Returns the eligible nodes that have reported intact keys, each with their segments.
@@ -107,15 +137,39 @@ impl BatchCopies {
             .collect()
     }
 
-    /// Iterates over the registered holders whose current incarnation has not reported.
+    /// Iterates over the registered holders with untested keys.
     pub fn iter_unchecked<'a>(
         &self,
         nodes: &'a NodeEntries,
     ) -> impl Iterator<Item = (NodeId, &'a NodeEntry)> {
-        let holders = self.batch.holders.iter();
-        holders
-            .filter(|&&node| self.iter_current(nodes).all(|(copy, _)| copy.node != node))
-            .filter_map(|&node| Some((node, nodes.get(&node)?)))
+        let holders = self.iter_holders(nodes);
+        holders.filter(|&(node, _)| !self.find_untested(nodes, node).is_empty())
+    }
+
+    /// Returns the keys for which the current incarnation of `node` has reported no result.
+    pub fn find_untested(&self, nodes: &NodeEntries, node: NodeId) -> RangeSet {
+        match self.iter_current(nodes).find(|(copy, _)| copy.node == node) {
+            Some((copy, _)) => copy.untested_keys.clone(),
+            None => get_group_keys(&self.batch.segments),
+        }
+    }
+
+    /// Returns the holders that may have any of `keys`, each with those. The other keys are lost.
+    pub fn list_possible_holders(
+        &self,
+        nodes: &NodeEntries,
+        keys: &RangeSet,
+    ) -> Vec<(NodeId, RangeSet)> {
+        let holders = self
+            .iter_holders(nodes)
+            .filter(|(_, entry)| !entry.is_lease_expired);
+        let possible = holders.map(|(node, entry)| match self.absences.get(&node) {
+            Some((incarnation, absent)) if *incarnation == entry.incarnation => {
+                (node, keys.subtract(absent))
+            }
+            _ => (node, keys.clone()),
+        });
+        possible.filter(|(_, keys)| !keys.is_empty()).collect()
     }
 
     /// Iterates over the nodes that have reported damage, each with its group keys.
@@ -198,6 +252,14 @@ impl BatchCopies {
         ))
     }
 
+    fn iter_holders<'a>(
+        &self,
+        nodes: &'a NodeEntries,
+    ) -> impl Iterator<Item = (NodeId, &'a NodeEntry)> {
+        let holders = self.batch.holders.iter();
+        holders.filter_map(|&node| Some((node, nodes.get(&node)?)))
+    }
+
     fn iter_current<'a>(
         &self,
         nodes: &'a NodeEntries,
@@ -274,6 +336,7 @@ mod tests {
             incarnation: PeerId(1),
             drain: None,
             location: Some(location),
+            is_lease_expired: false,
             processed_bytes: 0,
         }
     }
@@ -333,6 +396,34 @@ mod tests {
             let underreplicated = copies.find_underreplicated(&nodes, 2);
             assert_eq!(!underreplicated.is_empty(), is_shared, "{files:?}");
         }
+    }
+
+    #[test]
+    fn keys_are_lost_only_if_each_holder_lacks_them_or_has_an_expired_lease() {
+        let (mut copies, mut nodes) = create_batch(&["a", "b"]);
+        let (segments, keys) = (RangeSet::from(0..1), RangeSet::from(0..10));
+        let [first, second] = [0, 1].map(NodeId);
+        copies.batch.holders = vec![first, second];
+        let report = CopyReport {
+            missing_keys: keys.clone(),
+            untested_keys: (0..4).into(),
+            ..CopyReport::default()
+        };
+        copies.add_report(first, PeerId(1), &segments, &report);
+        nodes.get_mut(&second).unwrap().location = None;
+        let expected = [(first, (0..4).into()), (second, keys.clone())];
+        assert_eq!(copies.list_possible_holders(&nodes, &keys), expected);
+        assert_eq!(copies.iter_unchecked(&nodes).count(), 2);
+
+        nodes.get_mut(&second).unwrap().is_lease_expired = true;
+        assert_eq!(copies.list_possible_holders(&nodes, &keys), expected[..1]);
+
+        // A restart may have brought the files back.
+        nodes.get_mut(&first).unwrap().incarnation = PeerId(2);
+        assert_eq!(
+            copies.list_possible_holders(&nodes, &keys),
+            [(first, keys.clone())]
+        );
     }
 
     #[test]

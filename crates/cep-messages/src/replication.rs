@@ -146,6 +146,8 @@ pub struct NodeEntry {
     pub drain: Option<DrainId>,
     /// Set if and only if the node has a session.
     pub location: Option<Location>,
+    /// Whether it has been silent for so long that its bytes count as lost.
+    pub is_lease_expired: bool,
     /// What its running tasks, of any command, have checked or downloaded so far.
     pub processed_bytes: u64,
 }
@@ -197,8 +199,11 @@ pub struct BatchPage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
     pub missing_keys: RangeSet,
-    /// Those of `missing_keys` that are not just outside a replica of a part of a segment.
+    /// Those of `missing_keys` that the node should have, and has found changed, deleted, unreadable
+    /// or blocked for its disk timeout.
     pub damaged_keys: RangeSet,
+    /// Those of `missing_keys` that it may have, because their check has no result.
+    pub untested_keys: RangeSet,
     /// The verified keys that are only edge groups of a replica, which a plain removal deletes, or
     /// only on volatile storage or in a file that cannot be synced.
     pub uncounted_keys: RangeSet,

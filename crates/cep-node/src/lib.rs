@@ -179,6 +179,7 @@ async fn open_store(
     let file_limit = NonZeroUsize::new(file_limit).unwrap_or(NonZeroUsize::MIN);
     let store = tokio::task::spawn_blocking(move || HolderStore::open(directory, file_limit));
     let mut store = store.await.map_err(Error::other)??;
+    store.set_disk_timeout(options.disk_timeout);
     if options.trusts_volatile_storage {
         store.trust_volatile_storage();
     }

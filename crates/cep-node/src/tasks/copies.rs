@@ -54,7 +54,7 @@ impl TaskRunner {
                 if is_recheck && store.are_copies_unchanged(id, &segments) {
                     return Ok(SkippedCopies::default());
                 }
-                store.scrub_segments(id, &segments, &processed_bytes)
+                Ok(store.scrub_segments(id, &segments, &processed_bytes))
             })
             .await?
         };
@@ -64,7 +64,7 @@ impl TaskRunner {
             Ok(CopyReport {
                 copied_bytes,
                 unreachable_sources,
-                published_keys: store.identify_published_files(id, &segments)?,
+                published_keys: store.identify_published_files(id, &segments, &skipped)?,
                 ..store.report_copies(id, &segments, &skipped)
             })
         })

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::monitor::UNAVAILABLE_THRESHOLD;
 use cep_core::replication::{BatchCopies, NodeEntries};
 use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
 use cep_messages::catalog::CatalogReply;
@@ -23,7 +24,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
@@ -76,6 +77,14 @@ impl Goal {
         };
         let unchecked = copies.iter_unchecked(nodes);
         unchecked.filter_map(move |(node, entry)| is_relevant(entry).then_some(node))
+    }
+
+    /// Returns the group keys of which the last pass has obtained no intact copy.
+    pub(super) fn find_unobtained(self, batch: &Batch, nodes: &NodeEntries) -> RangeSet {
+        match self {
+            Self::Scrub => batch.copies.find_unverified(),
+            _ => (batch.unavailable_keys).intersect(&batch.copies.find_underreplicated(nodes, 1)),
+        }
     }
 
     fn is_reached(self, copies: &BatchCopies, nodes: &NodeEntries) -> bool {
@@ -150,11 +159,12 @@ impl<'a> Job<'a> {
                 let error = record_stored_copies(self.client, node).await?;
                 outcome.error = outcome.error.or(error);
             }
-            if drained_node.is_some() || !outcome.unavailable.is_empty() {
+            let lacks_bytes = !outcome.unavailable.is_empty() || !outcome.untested.is_empty();
+            if drained_node.is_some() || lacks_bytes {
                 let known = collect_placement(&batches);
                 let current = self.collect_batches(versions).await?;
                 let is_outdated = collect_placement(&current).iter().any(|(key, segments)| {
-                    (Some(key.1) == drained_node || !outcome.unavailable.is_empty())
+                    (Some(key.1) == drained_node || lacks_bytes)
                         && known
                             .get(key)
                             .is_none_or(|known| !segments.subtract(known).is_empty())
@@ -202,8 +212,12 @@ impl<'a> Job<'a> {
     async fn process_batches(&self, batches: &mut [Batch<'_>]) -> Result<Outcome, Error> {
         let sizes = batches.iter().map(|batch| batch.copies.batch.byte_count);
         self.progress.lock().total_bytes = sizes.sum();
+        let run = async {
+            let nodes = self.run_passes(batches).await?;
+            self.collect_facts(batches, nodes).await
+        };
         let nodes = tokio::select! {
-            nodes = self.run_passes(batches) => nodes?,
+            nodes = run => nodes?,
             error = self.watch_nodes() => return Err(error),
         };
         let usage = std::mem::take(&mut *self.usage.lock()).into_iter();
@@ -268,6 +282,53 @@ impl<'a> Job<'a> {
                 .await?;
             has_completed_pass = self.progress.lock().completed_bytes == total_bytes;
         }
+    }
+
+    /// Waits until each silent holder of an incomplete batch has returned or has lost its lease, and
+    /// asks the holders of unobtained keys what they lack. Returns the nodes as they were afterwards.
+    async fn collect_facts(
+        &self,
+        batches: &mut [Batch<'_>],
+        mut nodes: Arc<NodeEntries>,
+    ) -> Result<Arc<NodeEntries>, Error> {
+        let incomplete = Vec::from_iter(batches.iter_mut().filter(|batch| {
+            !self.goal.is_reached(&batch.copies, &nodes)
+                || !self.goal.find_unobtained(batch, &nodes).is_empty()
+        }));
+        if incomplete.is_empty() {
+            return Ok(nodes);
+        }
+        let holders = incomplete
+            .iter()
+            .flat_map(|batch| &batch.copies.batch.holders);
+        let holders = BTreeSet::from_iter(holders.copied());
+        let is_undecided = |entry: &NodeEntry| !entry.is_alive() && !entry.is_lease_expired;
+        let deadline = Instant::now() + UNAVAILABLE_THRESHOLD + NODE_REFRESH_INTERVAL;
+        while Instant::now() < deadline
+            && holders
+                .iter()
+                .filter_map(|node| nodes.get(node))
+                .any(is_undecided)
+        {
+            sleep(NODE_REFRESH_INTERVAL).await;
+            nodes = self.refresh_nodes().await?;
+        }
+        stream::iter(incomplete)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_BATCH_COUNT, |batch| {
+                self.list_absences(batch, &nodes)
+            })
+            .await?;
+        self.refresh_nodes().await
+    }
+
+    async fn list_absences(&self, batch: &mut Batch<'_>, nodes: &NodeEntries) -> Result<(), Error> {
+        if !self.goal.find_unobtained(batch, nodes).is_empty() {
+            for node in batch.copies.batch.holders.clone() {
+                self.run_step(batch, node, Step::ListKnownDamage).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn watch_nodes(&self) -> Error {
@@ -407,10 +468,10 @@ impl<'a> Job<'a> {
             }
             Err(error) => return Err(error),
         };
-        if !matches!(step, Step::ListKnownDamage) {
-            batch
-                .copies
-                .add_report(node, entry.incarnation, &segments, &report);
+        let (copies, incarnation) = (&mut batch.copies, entry.incarnation);
+        match step {
+            Step::ListKnownDamage => copies.add_absences(node, incarnation, &segments, &report),
+            _ => copies.add_report(node, incarnation, &segments, &report),
         }
         self.progress.lock().copied_bytes += report.copied_bytes;
         if let Step::Pin { .. } = step {
@@ -439,7 +500,10 @@ impl<'a> Job<'a> {
     ) -> CopyTask {
         let (segments, action) = match step {
             Step::ListKnownDamage => (copies.batch.segments.clone(), CopyAction::ListKnownDamage),
-            Step::Check => (copies.batch.segments.clone(), CopyAction::Check),
+            Step::Check => (
+                get_key_segments(&copies.find_untested(nodes, node)),
+                CopyAction::Check,
+            ),
             Step::Recheck { segments } => (segments.clone(), CopyAction::Recheck),
             Step::Pin { keys } => {
                 let mut sources = copies.batch.holders.clone();

@@ -22,7 +22,7 @@ use serde::Serialize;
 
 pub use holdings::{HeldFile, list_held_files, list_holdings};
 use job::{Goal, Job};
-pub use outcome::{Damage, Outcome};
+pub use outcome::{Finding, NodeFindings, Outcome};
 
 /// The progress of a drain, a replication or a scrub.
 #[derive(Clone, Copy, Debug, Default, Serialize)]

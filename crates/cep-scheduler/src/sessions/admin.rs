@@ -185,6 +185,7 @@ impl Sessions {
                     drain: state.catalog.get_drain(node),
                     processed_bytes: self.0.catalog.get_processed_bytes(node),
                     location: None,
+                    is_lease_expired: self.0.liveness.is_holder_lost(node),
                 };
                 (node, entry)
             });

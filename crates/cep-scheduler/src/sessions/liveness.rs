@@ -54,6 +54,12 @@ impl Liveness {
             .is_lease_expired(self.origin.elapsed(), node)
     }
 
+    pub fn is_holder_lost(&self, node: NodeId) -> bool {
+        self.table
+            .read()
+            .is_holder_lost(self.origin.elapsed(), node)
+    }
+
     pub fn answer_query(&self, query: &LivenessQuery) -> LivenessReply {
         let now = self.origin.elapsed();
         if !query.heard_nodes.is_empty() {

@@ -9,11 +9,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cep_layout::{Hash, RangeSet};
 use cep_proof::{GROUP_LEVEL, Node, Row};
-use parking_lot::MutexGuard;
 
 use super::binding::BACKUP_EXTENSION;
 use super::file_cache::FileCache;
@@ -21,13 +19,10 @@ use super::groups::{
     find_differences, format_groups, hash_opened_groups, hash_readable_groups, is_group_readable,
     list_groups,
 };
-use super::progress::{ProgressClock, record_progress};
 use super::scrub::direct_file::DirectFile;
 use super::segment::{Health, HeldSegment, UnsavedHashes};
 use super::source_file::{Fingerprint, SourceFile};
 use super::stored_tree::StoredTree;
-
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a check reads.
 pub(super) enum CheckScope {
@@ -51,7 +46,7 @@ impl HeldSegment {
     /// Verifies the groups in `scope` and repairs the stored hashes. Returns whether the health has
     /// changed.
     pub(super) fn check(&self, files: &FileCache, scope: CheckScope) -> bool {
-        let _exclusive = self.lock_check();
+        let guard = self.check_lock.lock();
         let previous = self.health.lock().clone();
         let source = &self.bound.source;
         let current_fingerprint = match scope {
@@ -87,6 +82,9 @@ impl HeldSegment {
             health.damaged_groups =
                 self.find_damaged_groups(checked.clone(), &previous.damaged_groups, is_direct);
         }
+        if guard.is_superseded() {
+            return false;
+        }
         self.log_change(&previous, &health);
         let mut current = self.health.lock();
         // Further reads may have failed meanwhile.
@@ -101,7 +99,7 @@ impl HeldSegment {
     /// Reads each untested group alone, which makes it served or damaged, and then calls `record_change`.
     /// A read of a bad sector can take many seconds, so there is only one.
     pub(super) fn test_groups(&self, record_change: impl Fn()) {
-        let _exclusive = self.lock_check();
+        let _exclusive = self.check_lock.lock();
         let previous = self.health.lock().clone();
         let find_untested = || self.health.lock().untested_groups.find_next(0);
         while let Some(group) = find_untested() {
@@ -122,20 +120,6 @@ impl HeldSegment {
     fn is_readable(&self, group: u64) -> bool {
         let mut sources = self.split_by_source((group..group + 1).into());
         sources.all(|(source, _)| is_group_readable(source, &self.bound.extent, group))
-    }
-
-    /// Waits for the end of another check, whose steps count as this thread's meanwhile.
-    fn lock_check(&self) -> MutexGuard<'_, ()> {
-        loop {
-            if let Some(guard) = self.check_lock.try_lock_for(LOCK_POLL_INTERVAL) {
-                *self.check_clock.lock() = Some(ProgressClock::get_current());
-                return guard;
-            }
-            let clock = self.check_clock.lock().clone();
-            if clock.is_some_and(|clock| clock.get_stall_duration() < 2 * LOCK_POLL_INTERVAL) {
-                record_progress();
-            }
-        }
     }
 
     /// Repeats one or two of the failed reads, which `attempt` selects. Returns whether one succeeds.

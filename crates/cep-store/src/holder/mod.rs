@@ -14,6 +14,7 @@
 mod absences;
 mod binding;
 mod check;
+mod check_lock;
 mod combined_block;
 mod directory;
 mod download;

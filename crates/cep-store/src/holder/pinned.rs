@@ -9,6 +9,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord};
@@ -79,7 +80,7 @@ impl HolderStore {
     /// absent. `exclusive` is the guard of a lock that all callers share, and lasts as long as the
     /// result.
     pub fn stage_copies<F: FetchBlocks>(
-        &self,
+        self: &Arc<Self>,
         exclusive: impl Send + Sync + 'static,
         records: &SealedRecords,
         sources: &[NodeId],
@@ -104,10 +105,10 @@ impl HolderStore {
         let mut fetcher = (download.create_fetcher)();
         let ids = records.segments.iter().map(|record| u64::from(record.id));
         let segments = ids.map(|id| id..id + 1).collect();
-        staged.skipped_copies =
-            self.scrub_segments(records.version.id, &segments, &AtomicU64::default())?;
+        staged.skipped_copies = self.scrub_segments(records.version.id, &segments, &Arc::default());
         for record in records.segments {
-            let missing = self.find_missing_groups(records.version.id, record.id);
+            let missing =
+                self.find_missing_groups(records.version.id, record.id, &staged.skipped_copies);
             if !shared_segments.contains(record.id.into())
                 && missing
                     .is_some_and(|groups| !download.has_any_source(&mut fetcher, record, groups))

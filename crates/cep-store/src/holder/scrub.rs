@@ -1,19 +1,24 @@
 //! The check of whole segments on an operator's request, and the report of what the node lacks.
 
 pub(super) mod direct_file;
+pub(super) mod isolation;
 pub(super) mod page_cache;
 mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use cep_layout::{RangeSet, SegmentId, VersionId};
+use cep_messages::pull::Absence;
 use cep_messages::replication::{CopyReport, FileIdentity, SegmentKeys, get_group_keys};
+use parking_lot::Mutex;
 
+use self::isolation::Check;
 use self::page_cache::{evict_pages, is_evicted};
 use super::check::CheckScope;
 use super::error::HolderError;
@@ -32,6 +37,8 @@ pub struct SkippedCopies {
     /// The copies that were unnecessary, because later ones were intact at that time.
     older: BTreeSet<CopyKey>,
     checked: Option<BTreeSet<CopyKey>>,
+    /// The files whose checks have no result.
+    unread_files: BTreeMap<PathBuf, Absence>,
 }
 
 impl SkippedCopies {
@@ -49,53 +56,102 @@ impl SkippedCopies {
 }
 
 impl HolderStore {
+    /// Sets the time without progress after which a scrub gives a file up.
+    pub fn set_disk_timeout(&mut self, timeout: Duration) {
+        self.check_runner.disk_timeout = timeout;
+    }
+
     /// Hashes all bytes that the disks have of the necessary copies of `segments`, and retires or
     /// restores their groups. Adds the size of each copy to `checked_bytes`.
     pub fn scrub_segments(
-        &self,
+        self: &Arc<Self>,
         version: VersionId,
         segments: &RangeSet,
-        checked_bytes: &AtomicU64,
-    ) -> Result<SkippedCopies, HolderError> {
-        let Some(held) = self.get_version(version) else {
-            return Ok(SkippedCopies {
-                older: BTreeSet::new(),
-                checked: Some(BTreeSet::new()),
-            });
-        };
-        let mut checked = BTreeSet::new();
+        checked_bytes: &Arc<AtomicU64>,
+    ) -> SkippedCopies {
+        let (held, mut checked) = (self.get_version(version), BTreeSet::new());
+        let mut skipped = SkippedCopies::default();
         // Damage in one copy makes an older one necessary.
-        loop {
-            let mut copies = held.select_necessary_copies(segments);
+        while let Some(held) = &held {
+            let mut copies = self.select_necessary_copies(held, segments, &skipped);
             copies.retain(|copy| checked.insert(copy.get_key()));
             if copies.is_empty() {
                 let keys = held.select_copies(segments).map(HeldSegment::get_key);
-                return Ok(SkippedCopies {
-                    older: keys.filter(|key| !checked.contains(key)).collect(),
-                    checked: Some(checked),
-                });
+                skipped.older = keys.filter(|key| !checked.contains(key)).collect();
+                break;
             }
-            self.scrub_copies(version, &copies, checked_bytes)?;
+            let has_timed_out = |copy: &mut &Arc<HeldSegment>| {
+                self.find_absence(copy, &skipped) == Some(Absence::TimedOut)
+            };
+            for copy in Vec::from_iter(copies.extract_if(.., has_timed_out)) {
+                // If it recovers before the report, it still has no result.
+                let path = copy.bound.source.path.clone();
+                skipped
+                    .unread_files
+                    .entry(path)
+                    .or_insert(Absence::Untested);
+            }
+            let unread_files = self.scrub_copies(version, &copies, checked_bytes);
+            skipped.unread_files.extend(unread_files);
         }
+        skipped.checked = Some(checked);
+        skipped
     }
 
+    /// Returns the files whose checks have no result.
     fn scrub_copies(
+        self: &Arc<Self>,
+        version: VersionId,
+        copies: &[&Arc<HeldSegment>],
+        checked_bytes: &Arc<AtomicU64>,
+    ) -> BTreeMap<PathBuf, Absence> {
+        evict_stored_files(copies);
+        // The order of the segments is that of a sequential read.
+        let (mut files, mut indexes) = (Vec::<Vec<_>>::new(), BTreeMap::new());
+        for &copy in copies {
+            let index = *indexes
+                .entry(&copy.bound.source.path)
+                .or_insert(files.len());
+            files.resize_with(files.len().max(index + 1), Vec::new);
+            files[index].push(copy.clone());
+        }
+        let durabilities = Arc::new(Mutex::new(DurabilityCache::default()));
+        let checks = files.into_iter().map(|copies| {
+            let (store, checked_bytes) = (self.clone(), checked_bytes.clone());
+            let (path, durabilities) = (copies[0].bound.source.path.clone(), durabilities.clone());
+            let check: Check = Box::new(move || {
+                // A blocked check must hold no lock.
+                let mut cache = std::mem::take(&mut *durabilities.lock());
+                copies
+                    .iter()
+                    .for_each(|copy| store.examine_file(version, copy, &mut cache));
+                *durabilities.lock() = cache;
+                let result = store.scrub_file(version, &copies, &checked_bytes);
+                result
+                    .inspect_err(|error| tracing::warn!("{error}"))
+                    .is_ok()
+            });
+            (path, check)
+        });
+        self.check_runner.run_checks(checks.collect())
+    }
+
+    /// Checks `copies`, which are in one file.
+    fn scrub_file(
         &self,
         version: VersionId,
-        copies: &[&HeldSegment],
+        copies: &[Arc<HeldSegment>],
         checked_bytes: &AtomicU64,
     ) -> Result<(), HolderError> {
-        let cached_files = flush_page_cache(copies.iter().copied())?;
-        let mut durabilities = DurabilityCache::default();
+        let is_evicted = flush_source_file(copies)?;
         for copy in copies {
             record_progress();
-            self.examine_file(version, copy, &mut durabilities);
             let extent = &copy.bound.extent;
             // No other process maps a pinned copy.
-            let scope = if !copy.is_pinned() && cached_files.contains(&*copy.bound.source.path) {
-                CheckScope::Direct
-            } else {
+            let scope = if copy.is_pinned() || is_evicted {
                 CheckScope::Groups(list_groups(extent))
+            } else {
+                CheckScope::Direct
             };
             self.check_segment(version, copy, scope);
             checked_bytes.fetch_add(extent.byte_count(), Ordering::Relaxed);
@@ -103,20 +159,34 @@ impl HolderStore {
         Ok(())
     }
 
+    /// Returns why the health of `copy` tells nothing about it: its file is blocked, or was not read.
+    fn find_absence(&self, copy: &HeldSegment, skipped: &SkippedCopies) -> Option<Absence> {
+        let path = &copy.bound.source.path;
+        if self.check_runner.has_timed_out(path) {
+            return Some(Absence::TimedOut);
+        }
+        // A slow read of a receiver does not outweigh a check that has succeeded.
+        let listed = self.get_file_absence(path);
+        let listed = listed.filter(|absence| absence.is_final() || skipped.checked.is_none());
+        listed.or(skipped.unread_files.get(path).copied())
+    }
+
     /// Returns [`CopyReport::published_keys`] for `segments`.
     pub fn identify_published_files(
         &self,
         version: VersionId,
         segments: &RangeSet,
+        skipped: &SkippedCopies,
     ) -> Result<BTreeMap<FileIdentity, RangeSet>, HolderError> {
         let (held, mut files) = (self.get_version(version), BTreeMap::<_, RangeSet>::new());
         let copies = held
             .iter()
-            .flat_map(|held| held.select_necessary_copies(segments));
+            .flat_map(|held| self.select_necessary_copies(held, segments, skipped))
+            .filter(|copy| self.find_absence(copy, skipped).is_none());
         let (pinned, published): (Vec<_>, Vec<_>) = copies.partition(|copy| copy.is_pinned());
         let pinned_keys: RangeSet = pinned
             .into_iter()
-            .flat_map(HeldSegment::list_served_keys)
+            .flat_map(|copy| copy.list_served_keys())
             .collect();
         let mut uuids = BTreeMap::new();
         for copy in published {
@@ -179,25 +249,23 @@ impl HolderStore {
                 .iter()
                 .flat_map(|held| held.iter_copies(id as SegmentId));
             let copies: Vec<_> = copies.filter(|copy| !skipped.contains(copy)).collect();
-            let missing = copies.iter().map(|copy| copy.list_unserved_groups());
-            let Some(missing) = intersect_all(missing) else {
+            let states = copies
+                .iter()
+                .map(|copy| self.get_group_states(copy, skipped));
+            let Some(states) = states.reduce(GroupStates::combine) else {
                 for keys in get_group_keys(&(id..id + 1).into()) {
                     report.missing_keys.push(keys.clone());
                     report.damaged_keys.push(keys);
                 }
                 continue;
             };
-            let absent = copies
-                .iter()
-                .map(|copy| copy.bound.get_absent_groups().clone());
-            let damaged = missing.subtract(&intersect_all(absent).unwrap_or_default());
-            let uncounted = copies.iter().map(|copy| copy.list_uncounted_groups());
-            let uncounted = intersect_all(uncounted)
-                .unwrap_or_default()
-                .subtract(&missing);
+            let untested = states.untested.intersect(&states.missing);
+            let damaged = states.missing.subtract(&states.absent).subtract(&untested);
+            let uncounted = states.uncounted.subtract(&states.missing);
             copies[0].append_keys(&uncounted, &mut report.uncounted_keys);
-            copies[0].append_keys(&missing, &mut report.missing_keys);
+            copies[0].append_keys(&states.missing, &mut report.missing_keys);
             copies[0].append_keys(&damaged, &mut report.damaged_keys);
+            copies[0].append_keys(&untested, &mut report.untested_keys);
         }
         report
     }
@@ -207,12 +275,84 @@ impl HolderStore {
         &self,
         version: VersionId,
         segment: SegmentId,
+        skipped: &SkippedCopies,
     ) -> Option<RangeSet> {
         let held = self.get_version(version)?;
-        intersect_all(
-            held.iter_copies(segment)
-                .map(|copy| copy.list_unserved_groups()),
-        )
+        let copies = held.iter_copies(segment);
+        intersect_all(copies.map(|copy| self.get_group_states(copy, skipped).missing))
+    }
+
+    fn get_group_states(&self, copy: &HeldSegment, skipped: &SkippedCopies) -> GroupStates {
+        let absent = copy.bound.get_absent_groups().clone();
+        let Some(absence) = self.find_absence(copy, skipped) else {
+            let (missing, uncounted) = (copy.list_unserved_groups(), copy.list_uncounted_groups());
+            let health = copy.health.lock();
+            let untested = (!health.is_source_missing).then(|| health.untested_groups.clone());
+            return GroupStates {
+                missing,
+                uncounted,
+                untested: untested.unwrap_or_default(),
+                absent,
+            };
+        };
+        let groups = list_groups(&copy.bound.extent);
+        let untested = (!absence.is_final()).then(|| groups.subtract(&absent));
+        GroupStates {
+            missing: groups.clone(),
+            uncounted: groups,
+            untested: untested.unwrap_or_default(),
+            absent,
+        }
+    }
+
+    /// Returns the copies of `segments`, except published ones for whose groups newer copies count.
+    /// Their files may have been moved off a disk that now blocks.
+    fn select_necessary_copies<'a>(
+        &self,
+        held: &'a HeldVersion,
+        segments: &RangeSet,
+        skipped: &SkippedCopies,
+    ) -> Vec<&'a Arc<HeldSegment>> {
+        let mut necessary = Vec::new();
+        for id in segments.iter().flatten() {
+            let mut unserved: Option<RangeSet> = None;
+            for copy in held.iter_copies(id as SegmentId).rev() {
+                let absent = copy.bound.get_absent_groups();
+                if copy.is_pinned()
+                    || unserved
+                        .as_ref()
+                        .is_none_or(|groups| !groups.subtract(absent).is_empty())
+                {
+                    necessary.push(copy);
+                    let uncounted = self.get_group_states(copy, skipped).uncounted;
+                    unserved = intersect_all(unserved.into_iter().chain([uncounted]));
+                }
+            }
+        }
+        necessary
+    }
+}
+
+/// The groups of one segment in one or more copies.
+struct GroupStates {
+    /// Those that no copy is known to have intact.
+    missing: RangeSet,
+    /// Those for which no copy counts.
+    uncounted: RangeSet,
+    /// Those for which some copy has no result.
+    untested: RangeSet,
+    /// Those outside every copy.
+    absent: RangeSet,
+}
+
+impl GroupStates {
+    fn combine(self, other: Self) -> Self {
+        Self {
+            missing: self.missing.intersect(&other.missing),
+            uncounted: self.uncounted.intersect(&other.uncounted),
+            untested: self.untested.union(&other.untested),
+            absent: self.absent.intersect(&other.absent),
+        }
     }
 }
 
@@ -222,28 +362,6 @@ impl HeldVersion {
         let ids = segments.iter().flatten();
         ids.flat_map(|id| self.iter_copies(id as SegmentId))
             .map(|copy| &**copy)
-    }
-
-    /// Returns the copies of `segments`, except published ones for whose groups newer copies count.
-    /// Their files may have been moved off a disk that now blocks.
-    fn select_necessary_copies(&self, segments: &RangeSet) -> Vec<&HeldSegment> {
-        let mut necessary = Vec::new();
-        for id in segments.iter().flatten() {
-            let mut unserved: Option<RangeSet> = None;
-            for copy in self.iter_copies(id as SegmentId).rev() {
-                let absent = copy.bound.get_absent_groups();
-                if copy.is_pinned()
-                    || unserved
-                        .as_ref()
-                        .is_none_or(|groups| !groups.subtract(absent).is_empty())
-                {
-                    necessary.push(&**copy);
-                    unserved =
-                        intersect_all(unserved.into_iter().chain([copy.list_uncounted_groups()]));
-                }
-            }
-        }
-        necessary
     }
 }
 
@@ -278,42 +396,43 @@ impl HeldSegment {
     }
 }
 
-/// Evicts the bytes and the hashes of `copies` from the page cache, so that a check reads what a
-/// power loss would leave. Returns the files that may have kept pages, as a mapped one does.
-fn flush_page_cache<'a>(
-    copies: impl Iterator<Item = &'a HeldSegment>,
-) -> Result<BTreeSet<&'a Path>, HolderError> {
-    let mut unsynced_paths = BTreeSet::new();
+/// Evicts the hashes and the edges of `copies` from the page cache, so that a check reads what a
+/// power loss would leave.
+fn evict_stored_files(copies: &[&Arc<HeldSegment>]) {
     let mut files = BTreeMap::<&Path, Vec<_>>::new();
     for copy in copies {
-        let (source, tree) = (&copy.bound.source, copy.get_tree());
-        let positions = files.entry(&source.path).or_default();
-        if positions.is_empty() {
-            record_progress();
-            match sync_changed_file(source) {
-                Err(error) if is_aborted_filesystem(&error) => {
-                    tracing::warn!("a changed file counts as no copy: {error}");
-                    unsynced_paths.insert(&source.path);
-                }
-                result => drop(result?),
-            }
-        }
-        let is_unsynced = unsynced_paths.contains(&source.path);
-        copy.is_unsynced.store(is_unsynced, Ordering::Relaxed);
-        positions.push(source.get_positions(copy.bound.extent.bounds()));
         if let Some(edges) = &copy.edge_source {
             let positions = files.entry(&edges.path).or_default();
             positions.push(edges.get_positions(copy.bound.extent.bounds()));
         }
-        let positions = files.entry(&copy.trees_path).or_default();
+        let (tree, positions) = (copy.get_tree(), files.entry(&copy.trees_path).or_default());
         positions.push(tree.get_start_offset()..tree.get_end_offset());
     }
-    files.retain(|path, positions| {
+    for (path, positions) in files {
         record_progress();
-        evict_pages(path, positions.clone());
-        !is_evicted(path, positions)
-    });
-    Ok(files.into_keys().collect())
+        evict_pages(path, positions);
+    }
+}
+
+/// Syncs and evicts the bytes of `copies`, which are in one file. Returns false if that file may have
+/// kept pages, as a mapped one does.
+fn flush_source_file(copies: &[Arc<HeldSegment>]) -> Result<bool, HolderError> {
+    let source = &copies[0].bound.source;
+    let is_unsynced = match sync_changed_file(source) {
+        Err(error) if is_aborted_filesystem(&error) => {
+            tracing::warn!("a changed file counts as no copy: {error}");
+            true
+        }
+        result => result.map(|_| false)?,
+    };
+    record_progress();
+    let mut positions = Vec::new();
+    for copy in copies {
+        copy.is_unsynced.store(is_unsynced, Ordering::Relaxed);
+        positions.push(copy.bound.source.get_positions(copy.bound.extent.bounds()));
+    }
+    evict_pages(&source.path, positions.clone());
+    Ok(is_evicted(&source.path, &positions))
 }
 
 fn intersect_all(sets: impl Iterator<Item = RangeSet>) -> Option<RangeSet> {

@@ -19,11 +19,11 @@ pub(super) use self::unsaved_hashes::UnsavedHashes;
 use self::verified_source::VerifiedSource;
 use super::binding::{BoundSegment, EDGES_EXTENSION};
 use super::check::FailedReads;
+use super::check_lock::CheckLock;
 use super::file_cache::FileCache;
 use super::fragment::Fragment;
 use super::groups::get_covering_groups;
 use super::open_file::{ModalReader, ReadMode, is_disk_error};
-use super::progress::ProgressClock;
 use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
 
@@ -60,10 +60,7 @@ pub(super) struct HeldSegment {
     pub is_volatile: AtomicBool,
     /// Whether the last scrub has found its file changed, and could not sync it.
     pub is_unsynced: AtomicBool,
-    /// Held during a check, so that many reports of one fault cause one repair.
-    pub check_lock: Mutex<()>,
-    /// The clock of the latest holder of `check_lock`.
-    pub check_clock: Mutex<Option<ProgressClock>>,
+    pub check_lock: CheckLock,
     pub failed_reads: Mutex<FailedReads>,
     /// If set, reads use it in place of the tree file.
     pub unsaved_hashes: Mutex<Option<Arc<UnsavedHashes>>>,
@@ -93,8 +90,7 @@ impl HeldSegment {
             health,
             is_volatile: AtomicBool::default(),
             is_unsynced: AtomicBool::default(),
-            check_lock: Mutex::new(()),
-            check_clock: Mutex::default(),
+            check_lock: CheckLock::default(),
             failed_reads: Mutex::default(),
             unsaved_hashes: Mutex::default(),
             tree: OnceLock::new(),

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::dispatch::Holdings;
@@ -24,6 +25,7 @@ use super::groups::get_covering_groups;
 use super::marker::Markers;
 use super::open_file::ReadMode;
 use super::parts::has_publications;
+use super::scrub::isolation::CheckRunner;
 use super::segment::{CopyKey, HeldSegment};
 use super::source_file::FileAbsences;
 use super::uncached_block::{BlockFile, CacheMiss, UncachedBlock};
@@ -39,6 +41,7 @@ pub struct HolderStore {
     pub(super) directory: NodeDirectory,
     pub(super) files: FileCache,
     pub(super) markers: Markers,
+    pub(super) check_runner: CheckRunner,
     pub(super) counted_copies: CountedCopies,
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
     /// The versions with publications that are not bound yet.
@@ -86,6 +89,7 @@ impl HolderStore {
             directory,
             files: FileCache::new(open_file_limit),
             markers,
+            check_runner: CheckRunner::new(Duration::MAX),
             versions: RwLock::new(versions),
             unbound_versions: Mutex::new(unbound_versions),
             blocked_files: Mutex::default(),
@@ -162,8 +166,15 @@ impl HolderStore {
         std::mem::take(&mut *self.replaced_files.lock())
     }
 
-    /// Stops reading from the open files at the paths that `is_replaced`. Does not block.
+    /// Stops reading from the open files at the paths that `is_replaced`, and stops waiting for their
+    /// checks. Does not block.
     pub fn close_files(&self, is_replaced: impl Fn(&Path) -> bool) {
+        self.check_runner.abandon_checks(&is_replaced);
+        let versions = Vec::from_iter(self.versions.read().values().cloned());
+        for copy in versions.iter().flat_map(|held| held.segments.values()) {
+            copy.check_lock
+                .abandon_owner_if(|| is_replaced(&copy.bound.source.path));
+        }
         let files = self.files.remove_files(is_replaced);
         files
             .iter()

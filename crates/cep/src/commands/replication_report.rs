@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cep_messages::replication::RangeSummary;
-use cep_peer::replication::{Outcome, Progress};
+use cep_peer::replication::{NodeFindings, Outcome, Progress};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -75,15 +75,6 @@ async fn show_progress(is_json: bool, progress: &Mutex<Progress>) -> Infallible 
 }
 
 fn convert_to_json(progress: Progress, outcome: &Outcome) -> Value {
-    let damaged = outcome.damage.iter().map(|((version, node), damage)| {
-        json!({
-            "version": version.to_string(),
-            "node_id": node.to_string(),
-            "node_name": damage.node_name,
-            "byte_count": damage.ranges.byte_count,
-            "ranges": convert_ranges(&damage.ranges),
-        })
-    });
     let unavailable = outcome.unavailable.iter().map(|(version, ranges)| {
         json!({
             "version": version.to_string(),
@@ -94,9 +85,23 @@ fn convert_to_json(progress: Progress, outcome: &Outcome) -> Value {
     let mut line = json!(progress);
     line["state"] = get_state_name(outcome.error.as_ref()).into();
     line["error"] = outcome.error.as_ref().map(ToString::to_string).into();
-    line["damaged"] = damaged.collect();
+    line["damaged"] = convert_findings(&outcome.damage);
+    line["untested"] = convert_findings(&outcome.untested);
     line["unavailable"] = unavailable.collect();
     line
+}
+
+fn convert_findings(findings: &NodeFindings) -> Value {
+    let entries = findings.iter().map(|((version, node), finding)| {
+        json!({
+            "version": version.to_string(),
+            "node_id": node.to_string(),
+            "node_name": finding.node_name,
+            "byte_count": finding.ranges.byte_count,
+            "ranges": convert_ranges(&finding.ranges),
+        })
+    });
+    entries.collect()
 }
 
 fn convert_ranges(summary: &RangeSummary) -> Value {
@@ -108,17 +113,23 @@ fn convert_ranges(summary: &RangeSummary) -> Value {
 }
 
 fn print_findings(outcome: &Outcome) {
-    let damaged = outcome.damage.iter().map(|((version, _), damage)| {
-        (
-            version,
-            format!("damaged or missing on node {:?}", damage.node_name),
-            &damage.ranges,
-        )
+    let kinds = [
+        ("damaged or missing", &outcome.damage),
+        ("untested", &outcome.untested),
+    ];
+    let findings = kinds.into_iter().flat_map(|(state, findings)| {
+        findings.iter().map(move |((version, _), finding)| {
+            (
+                version,
+                format!("{state} on node {:?}", finding.node_name),
+                &finding.ranges,
+            )
+        })
     });
     let unavailable = outcome.unavailable.iter();
     let unavailable =
         unavailable.map(|(version, ranges)| (version, "unavailable".to_owned(), ranges));
-    for (version, state, ranges) in damaged.chain(unavailable) {
+    for (version, state, ranges) in findings.chain(unavailable) {
         let byte_count = ranges.byte_count;
         print_line(format_args!(
             "{byte_count} bytes of {version} are {state}, first within:"

@@ -1,7 +1,5 @@
 //! What a check of copies reads, and what a removal keeps.
 
-use std::sync::atomic::AtomicU64;
-
 use super::*;
 
 #[test]
@@ -57,8 +55,7 @@ fn each_run_restores_a_deleted_version_directory() {
             .unwrap();
         fixture
             .store
-            .scrub_segments(VERSION, &segments, &AtomicU64::default())
-            .unwrap();
+            .scrub_segments(VERSION, &segments, &Arc::default());
     }
 
     assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
@@ -122,9 +119,7 @@ fn report_does_not_count_a_copy_that_its_check_has_skipped() {
         .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
         .unwrap();
     let (store, segments) = (&fixture.store, RangeSet::from(0..1));
-    let skipped = store
-        .scrub_segments(VERSION, &segments, &AtomicU64::default())
-        .unwrap();
+    let skipped = store.scrub_segments(VERSION, &segments, &Arc::default());
 
     flip_byte(&fixture.path, 0);
     assert_eq!(fixture.find_missing_bytes(&sealed), []);

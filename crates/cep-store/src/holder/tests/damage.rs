@@ -373,11 +373,11 @@ fn segment_is_served_although_its_rebuilt_hashes_cannot_be_written() {
     fs::remove_file(&path).unwrap();
     fs::create_dir(&path).unwrap();
 
-    scrub().unwrap();
+    scrub();
     assert_eq!(fixture.find_missing_bytes(&sealed), []);
 
     fs::remove_dir(&path).unwrap();
-    scrub().unwrap();
+    scrub();
     assert_eq!(fixture.find_missing_bytes(&sealed), []);
     assert!(fs::read(&path).unwrap() == expected_hashes);
 }

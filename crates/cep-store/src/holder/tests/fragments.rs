@@ -269,10 +269,10 @@ fn edge_file_loses_exactly_its_damaged_groups_and_is_removed_with_its_binding() 
     let path = pair.replica.get_version_path("1.edges");
     let scrub_replica = |pair: &Pair| {
         let store = &pair.replica.store;
+        store.scrub_segments(VERSION, &(0..1).into(), &Default::default());
         store
-            .scrub_segments(VERSION, &(0..1).into(), &Default::default())
-            .unwrap();
-        store.find_missing_groups(VERSION, 0).unwrap()
+            .find_missing_groups(VERSION, 0, &SkippedCopies::default())
+            .unwrap()
     };
     assert_eq!(scrub_replica(&pair), (37..41).into());
 

@@ -521,12 +521,11 @@ fn scrub_reads_an_earlier_file_only_if_the_later_one_is_damaged() {
         .add_replica(staged.id, &sealed.get_records(), &mut |_, _| None)
         .unwrap();
     let count_checked_bytes = || {
-        let byte_count = std::sync::atomic::AtomicU64::new(0);
+        let byte_count = Arc::default();
         fixture
             .store
-            .scrub_segments(VERSION, &(0..1).into(), &byte_count)
-            .unwrap();
-        byte_count.into_inner()
+            .scrub_segments(VERSION, &(0..1).into(), &byte_count);
+        byte_count.load(std::sync::atomic::Ordering::Relaxed)
     };
     assert_eq!(count_checked_bytes(), FILE_BYTES);
     flip_byte(&fixture.path, 0);
@@ -608,9 +607,7 @@ fn report_counts_no_copy_that_its_check_has_not_read() {
             .unwrap();
     }
     let (store, segments) = (fixture.store.clone(), (0..1).into());
-    let skipped = store
-        .scrub_segments(VERSION, &segments, &Default::default())
-        .unwrap();
+    let skipped = store.scrub_segments(VERSION, &segments, &Default::default());
     let has_copy = || {
         store
             .report_copies(VERSION, &segments, &skipped)
