@@ -16,3 +16,6 @@ after 20 s, with both workers running. xarray 2025.3.1 also hashed the file whil
 still miss an evicted header. Making that class always open lazily depends on its private state, and affects every healthy read.
 
 **Test.** `python/loss_terminates_dask_workers.py`, and `test_failure_during_unpickling_is_raised_by_the_read`.
+
+The script once crashed at exit, after its checks. Any h5py file on a Python file object does that if a daemon thread keeps it open,
+also with `io.BytesIO` and without cep. The script now closes those files.

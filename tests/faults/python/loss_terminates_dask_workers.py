@@ -11,6 +11,7 @@ import time
 
 import cep
 import distributed
+import h5py
 import numpy as np
 import xarray as xr
 from python_harness import IS_CONTROL, run_reproduction, start_cluster
@@ -55,6 +56,10 @@ def find_violations():
                 raise AssertionError("the computation has ended before the crash")
             if (worker_count := len(client.nthreads())) != WORKER_COUNT:
                 yield f"{worker_count} of {WORKER_COUNT} dask workers remain"
+        # HDF5 crashes at exit if a daemon thread, such as dask's scheduler, still has a Python file open, also without cep.
+        for file_id in h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE):
+            if file_id.valid:
+                h5py.File(file_id).close()
 
 
 if __name__ == "__main__":
