@@ -43,7 +43,8 @@ class WarningPrinter(logging.Handler):
         message = record.getMessage()
         print(f"{record.created:.3f} {message}", file=sys.stderr)
         if hasattr(record, "ranges"):
-            print_line(event="unavailable", **describe_report(message, record.ranges))
+            report = describe_report(message, record.ranges)
+            print_line(event="unavailable", confirmed=vars(record)["confirmed"], **report)
         elif "stalled" in message:
             print_line(event="stalled", reason=message, nodes=[])
 
@@ -114,6 +115,8 @@ class Reader:
         except cep.RetryError as error:
             print(repr(error), file=sys.stderr)
             answer = {"state": "retry"}
+            if error.ranges:
+                answer |= describe_report(str(error), error.ranges)
         except OSError:  # Notably FileNotFoundError, which Zarr would turn into fill values.
             traceback.print_exc()
             answer = {"state": "error"}

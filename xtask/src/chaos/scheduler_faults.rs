@@ -245,8 +245,8 @@ fn move_replica(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     .and(replica.start())
 }
 
-/// All replicas stop, and a minority loses its disks. The others are intact, so that the override
-/// is documented to lose nothing.
+/// All replicas stop, and the others start a new epoch without a minority. They are intact, so that
+/// nothing may be lost. Each excluded replica returns with an empty disk or one of the former epoch.
 fn override_recovery(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     let mut replicas: Vec<&Service> = cluster.schedulers.iter().collect();
     replicas.shuffle(rng);
@@ -270,8 +270,8 @@ fn override_recovery(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
             .find_leader(ELECTION_TIMEOUT)
             .context("no leader after the override")?;
         cluster.sleep_randomly(rng, 1.0..4.0);
-        lost.iter()
-            .try_for_each(|replica| Ok(fs::remove_dir_all(replica.get_data_directory())?))
+        let mut emptied = lost.iter().filter(|_| rng.random_bool(0.5));
+        emptied.try_for_each(|replica| Ok(fs::remove_dir_all(replica.get_data_directory())?))
     })
 }
 

@@ -102,10 +102,11 @@ fn is_resumable(history: &History, request: &RequestHistory, attempt: &AttemptHi
         })
 }
 
-/// An in-memory read answers `retry` if it cannot confirm a report.
+/// An in-memory read answers `retry`, with the ranges, if it cannot confirm a report.
 fn may_give_up(history: &History, request: &RequestHistory, attempt: &AttemptHistory) -> bool {
     let (sources, time_s) = (Sources::new(history, request), attempt.get_answer_time());
     attempt.client == Client::PythonRead
+        && (attempt.get_answer()).is_some_and(|(_, line)| !line.unavailable.is_empty())
         && sources.may_report(&request.requested, time_s)
         && !sources.can_confirm_reports(time_s)
 }

@@ -282,25 +282,34 @@ fn request_with_a_flag_must_not_end_as_unavailable() {
 
 #[test]
 fn in_memory_read_gives_up_only_for_a_report_that_it_cannot_confirm() {
-    for (target, effect, is_justified) in [
-        ("h1", json!("overloaded"), true),
-        ("h1", json!({"cut_from": "w"}), true),
-        ("h0", json!("overloaded"), false),
-        ("h1", json!("slow"), false),
-        ("h1", json!("down"), false),
+    let false_report = &[DurableRequests, NoFalseReport][..];
+    for (target, effect, expected) in [
+        ("h1", json!("overloaded"), &[][..]),
+        ("h1", json!({"cut_from": "w"}), &[]),
+        ("h1", json!("disk_blocked"), &[]),
+        ("h0", json!("overloaded"), false_report),
+        ("h1", json!("slow"), false_report),
+        ("h1", json!("down"), &[DurableRequests]),
     ] {
         Scenario::new()
             .add_fault(0.0, 24.0, target, effect)
             .start_python_read(1.0)
-            .answer_retry(23.0)
+            .answer_retry_with_ranges(23.0)
             .start_python_read(24.0)
             .complete(25.0)
-            .assert_violations(if is_justified {
-                &[]
-            } else {
-                &[DurableRequests]
-            });
+            .assert_violations(expected);
     }
+}
+
+#[test]
+fn in_memory_read_that_gives_up_must_list_its_ranges() {
+    Scenario::new()
+        .add_fault(0.0, 24.0, "h1", json!("overloaded"))
+        .start_python_read(1.0)
+        .answer_retry(23.0)
+        .start_python_read(24.0)
+        .complete(25.0)
+        .assert_violations(&[DurableRequests]);
 }
 
 #[test]

@@ -157,6 +157,13 @@ impl Scenario {
         )
     }
 
+    fn answer_retry_with_ranges(&mut self, time_s: f64) -> &mut Self {
+        self.add_report(time_s, "unreachable");
+        let line = &mut self.records.last_mut().unwrap()["line"]["line"];
+        (line["event"], line["state"]) = (Value::Null, json!("retry"));
+        self.exit(time_s, json!({"status": 4}), json!("absent"))
+    }
+
     /// Adds an attempt that is killed with 6 MB durable, and starts the next at 4 s.
     fn kill_and_restart(&mut self) -> &mut Self {
         self.start(1.0)
