@@ -27,7 +27,8 @@ def find_violations():
                     xr.Dataset(variables, coordinates).to_netcdf(directory / f"{step}_{rank}.nc")
                 label = None if has_time_coordinate else "step"
                 try:
-                    result = cep.read_dataset(f"{cluster.create_version(directory)}/*.nc", "T", concat_dim="time", share_index=label)
+                    url = f"{cluster.create_version(directory)}/*.nc"
+                    result = cep.read_dataset(url, "T", concat_dim="time", share_index=label)
                 except ValueError as error:
                     yield f"{prefix=} {has_time_coordinate=}: {error}"
                 else:
