@@ -1,19 +1,32 @@
-"""A healthy holder behind a slow multiplexing tunnel is reported as unreachable.
+"""A healthy holder behind a slow multiplexing tunnel must not be taken for a dead one.
 
 Trigger: the only holder advertises a forwarder that sends the responses of all connections through one FIFO queue
 of BYTES_PER_S, as `ssh -R` does. It drops nothing and never pauses. 64 workers request disjoint ranges.
 MODE=python runs `Client.read` in 64 processes.
-Expected: no report, and every request completes: "Slowness alone never ends a request".
+Expected: every request completes: "Slowness alone never ends a request". A worker may report the holder only after 20 s
+in which the forwarder has sent it no byte. Such a report is never confirmed, and is withdrawn.
 CONTROL=1 gives the tunnel 5 MB/s.
 """
 
 import collections
+import re
 import subprocess
 import sys
 
 from core_harness import add_holders
+from packet_record import PacketRecord, count_report_violations
 from record_harness import IS_CONTROL, PYTHON, describe_run
-from recorder import Cluster, Host, check_runs, enter_namespaces, generate_bytes, get_parameter, pin_to_cores, wait_for_runs
+from recorder import (
+    Cluster,
+    Host,
+    check_runs,
+    enter_namespaces,
+    generate_bytes,
+    get_parameter,
+    pin_to_cores,
+    run_shell,
+    wait_for_runs,
+)
 
 WORKER_COUNT, RANGE_BYTES = get_parameter("WORKER_COUNT", 64), get_parameter("RANGE_BYTES", 128 << 10)
 BYTES_PER_S = 5_000_000 if IS_CONTROL else get_parameter("BYTES_PER_S", 50_000)
@@ -74,12 +87,25 @@ if get_parameter("MODE", "get") == "python":
     print(dict(collections.Counter(lines[0] for lines in results)), min(results))
     has_violation = any(lines != ["complete"] for lines in results)
 else:
-    runs = [
-        cluster.start_get("data@v1", f"output-{x}", data[x : x + RANGE_BYTES], f"--range={x}:{RANGE_BYTES}", prefix=prefix)
-        for x in offsets
-    ]
+    # The workers share an address. Each has a group ID of its own, by which the kernel records its ports.
+    run_shell(
+        "nft add table inet record; nft add set inet record ports '{ typeof meta skgid . tcp sport; flags dynamic; }';"
+        "nft add chain inet record output '{ type filter hook output priority 0; }';"
+        f"nft add rule inet record output 'ip daddr {tunnel_host.address} add @ports {{ meta skgid . tcp sport }}'"
+    )
+    record, runs = PacketRecord(tunnel_host.address), []
+    for index, offset in enumerate(offsets):
+        options = [f"output-{offset}", data[offset : offset + RANGE_BYTES], f"--range={offset}:{RANGE_BYTES}"]
+        runs.append(cluster.start_get("data@v1", *options, prefix=[*prefix, "setpriv", f"--regid={index + 1}", "--keep-groups"]))
     wait_for_runs(runs, 300)
-    has_violation = bool(check_runs("slow tunnel", cluster, runs))
+    violations, packets = check_runs("slow tunnel", cluster, runs), record.list_packets()
+    ports = collections.defaultdict(set)
+    for group_id, port in re.findall(r"(\d+) \. (\d+)", run_shell("nft --numeric list set inet record ports")):
+        ports[int(group_id) - 1].add(int(port))
+    # Packets without payload come from the forwarder's kernel, and not from the holder.
+    packet_times = [[x.time for x in packets if x.payload_bytes and x.port in ports[index]] for index in range(len(runs))]
+    violations["false_report"] = count_report_violations(runs, packet_times)
+    has_violation = violations.total() > 0
     for run in [run for run in runs if run.list_reports()][:2]:
         print(describe_run(run, run.started_at))
 assert tunnel.poll() is None, "the tunnel has exited"
