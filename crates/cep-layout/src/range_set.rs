@@ -145,9 +145,10 @@ impl RangeSet {
         if other.0.len() < self.0.len() {
             return other.intersect(self);
         }
+        let mut rest = &other.0[..];
         Self(
             self.iter()
-                .flat_map(|range| other.iter_within(range))
+                .flat_map(|range| take_within(&mut rest, range))
                 .collect(),
         )
     }
@@ -162,10 +163,10 @@ impl RangeSet {
 
     /// Returns the elements that are not in `other`.
     pub fn subtract(&self, other: &Self) -> Self {
-        let mut difference = Self::new();
+        let (mut difference, mut rest) = (Self::new(), &other.0[..]);
         for range in self {
             let mut start = range.start;
-            for removed in other.iter_within(range.clone()) {
+            for removed in take_within(&mut rest, range.clone()) {
                 difference.push(start..removed.start);
                 start = removed.end;
             }
@@ -218,6 +219,23 @@ implement_serde_as_bytes!(RangeSet);
 pub fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
     let start = left.start.max(right.start);
     start..left.end.min(right.end).max(start)
+}
+
+/// Iterates over `ranges` clipped to `window`, and drops those that end before it. The search doubles
+/// its step from the front, so a pass of ascending windows over a set of their own size is linear.
+fn take_within<'a>(
+    ranges: &mut &'a [Range<u64>],
+    window: Range<u64>,
+) -> impl Iterator<Item = Range<u64>> + use<'a> {
+    let (is_before, mut limit) = (|range: &Range<u64>| range.end <= window.start, 1);
+    while ranges.get(limit).is_some_and(is_before) {
+        limit *= 2;
+    }
+    *ranges = &ranges[ranges[..limit.min(ranges.len())].partition_point(is_before)..];
+    let overlapping = ranges
+        .iter()
+        .take_while(move |range| range.start < window.end);
+    overlapping.map(move |range| intersect_ranges(range, &window))
 }
 
 /// Extends `previous` by `next`, which starts no earlier, if they touch. Returns whether they do.

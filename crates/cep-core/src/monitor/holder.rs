@@ -150,12 +150,14 @@ impl HolderState {
             return false;
         }
         let list = self.lists.entry(version).or_default();
-        let is_due = match list.is_pending {
-            true => !is_recent(list.requested_at, time, SUSPICION_TIMEOUT),
-            false if list.has_changed => true,
-            false if list.valid_at.is_some() && !is_decisive => false,
-            false => !is_recent(list.requested_at, time, LIST_INTERVAL),
+        let interval = if list.is_pending {
+            SUSPICION_TIMEOUT
+        } else {
+            LIST_INTERVAL
         };
+        let is_due =
+            (is_decisive || list.has_changed || list.is_pending || list.valid_at.is_none())
+                && !is_recent(list.requested_at, time, interval);
         if is_due {
             (list.requested_at, list.is_pending, list.has_changed) = (Some(time), true, false);
             self.add_attempt(time);

@@ -11,7 +11,7 @@ pub(super) const REPORT_DELAY: Duration = Duration::from_secs(12);
 pub const UNAVAILABLE_THRESHOLD: Duration = SUSPICION_TIMEOUT.saturating_add(REPORT_DELAY);
 /// The interval of liveness queries.
 pub const QUERY_INTERVAL: Duration = Duration::from_secs(3);
-/// The interval of the requests for a list of absences on which a report depends.
+/// The shortest interval of the requests for one list of absences.
 pub(super) const LIST_INTERVAL: Duration = Duration::from_secs(2);
 /// The interval of the pings and of the tests of one holder. A report is withdrawn within this time,
 /// [`PROMPT_REPLY_LIMIT`] and a few checks after the holder's return.

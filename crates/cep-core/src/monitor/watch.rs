@@ -100,8 +100,8 @@ pub struct AvailabilityWatch {
     /// The unsupported and the `recovered` positions, by the running time since which they have been
     /// unsupported, in ascending order.
     unsupported_since: Vec<(Duration, RangeSet)>,
-    /// The missing positions that any holder lists as absent.
-    listed: RangeSet,
+    /// The missing positions that any holder lists as blocked or untested.
+    blocked: RangeSet,
     /// The positions whose holder has just returned, and when the last of them did.
     recovered: RangeSet,
     recovered_at: Option<Duration>,
@@ -230,12 +230,15 @@ impl AvailabilityWatch {
         if !is_recent(self.recovered_at, time, SUSPICION_TIMEOUT) {
             self.recovered = RangeSet::new();
         }
-        let recovered = previous.subtract(&kept).subtract(&self.listed);
+        // Each slow read of a disk that works starts a new clock.
+        let recovered = previous.subtract(&kept).subtract(&self.blocked);
         if !recovered.is_empty() {
             (self.recovered, self.recovered_at) = (self.recovered.union(&recovered), Some(time));
         }
         kept = kept.union(&added.intersect(&listed).intersect(&self.recovered));
-        (self.recovered, self.listed) = (self.recovered.subtract(&added), listed);
+        self.recovered = self.recovered.subtract(&added);
+        let is_blocked = |reason| matches!(reason, Absence::Blocked | Absence::Untested);
+        self.blocked = self.collect_absent(missing, is_blocked);
         let timed = kept.union(&self.recovered);
         self.unsupported_since.retain_mut(|(_, positions)| {
             *positions = positions.intersect(&timed);
@@ -297,8 +300,6 @@ impl AvailabilityWatch {
         let (version, unsupported) = (self.version, &self.verdict.unsupported);
         // The faults of the holders of one range are sought together, so that their waits do not add
         // up: a failure of one causes a list of the others, and a blocked file a test.
-        let is_blocked = |reason| matches!(reason, Absence::Blocked | Absence::Untested);
-        let blocked = self.collect_absent(missing, is_blocked);
         let doubted = (self.collect_absent(missing, |reason| reason != Absence::NotPublished))
             .union(&self.collect_held(missing, |holder| holder.is_failing))
             .union(&lost);
@@ -326,7 +327,7 @@ impl AvailabilityWatch {
                 let tested = if holder.is_failing {
                     unsupported
                 } else {
-                    &blocked
+                    &self.blocked
                 };
                 blocks = leaves.select_test_blocks(&holder.select_served(tested));
             }
