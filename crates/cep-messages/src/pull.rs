@@ -21,6 +21,8 @@ pub const MAX_PULL_BLOCK_COUNT: usize = 256;
 pub const MAX_TEST_LEAF_COUNT: u64 = 32;
 /// The limit of the unanswered pulls on one connection.
 pub const MAX_PENDING_PULL_COUNT: usize = 256;
+/// [`Absences::leaves`] ends once it has this many runs, so that it fits a frame. Pulls find the others.
+pub const MAX_ABSENT_RUN_COUNT: usize = 1 << 18;
 /// The limit of an encoded [`ToSource`].
 pub const MAX_REQUEST_FRAME_BYTES: usize = 1 << 20;
 /// The limit of an encoded [`FromSource`] with its payload. An isolated leaf can need 22 hashes.
@@ -107,6 +109,14 @@ pub struct Absences {
     pub segments: BTreeMap<Absence, RangeSet>,
     /// The unserved leaves of other segments.
     pub leaves: Vec<(SegmentId, Absence, RangeSet)>,
+}
+
+impl Absences {
+    /// Returns whether the holder may lack further leaves.
+    pub fn is_truncated(&self) -> bool {
+        let run_counts = self.leaves.iter().map(|(.., leaves)| leaves.ranges().len());
+        run_counts.sum::<usize>() >= MAX_ABSENT_RUN_COUNT
+    }
 }
 
 /// A request for some blocks of one version.

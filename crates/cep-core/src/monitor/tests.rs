@@ -283,6 +283,20 @@ fn test_follows_a_ping_reply_and_withdraws_the_report() {
 }
 
 #[test]
+fn test_that_fails_its_proof_is_followed_by_one_of_unlisted_leaves() {
+    let mut reader = Reader::new(&[true]);
+    reader.monitor.handle_error(Duration::ZERO, NODE);
+    (reader.answers_pings, reader.absences) = (true, Some(Absences::default()));
+    reader.run(9);
+    reader.monitor.handle_error(reader.now, NODE);
+    let damaged = LEAVES.start..LEAVES.start + 64;
+    reader.absences.as_mut().unwrap().leaves = vec![(3, Absence::Damaged, damaged.clone().into())];
+    reader.run(3);
+    assert!(matches!(reader.requests.last(),
+        Some(MonitorAction::Test(test)) if test.blocks[0].1.find_next(0) == Some(damaged.end)));
+}
+
+#[test]
 fn listed_range_is_lost_only_for_a_final_reason() {
     for (absence, reason, is_lost) in [
         (Absence::NotHeld, UnavailableReason::Missing, true),

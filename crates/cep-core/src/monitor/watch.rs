@@ -132,6 +132,22 @@ impl AvailabilityWatch {
         }
     }
 
+    /// `node` has refused `positions`. That completes a truncated list, until the list changes.
+    pub fn add_refusal(&mut self, node: NodeId, reason: Absence, positions: &RangeSet) {
+        let holder = self.holders.get_mut(&node);
+        if let Some(holder) =
+            holder.filter(|holder| reason.is_final() && holder.list.is_truncated())
+        {
+            let refused = positions.intersect(&holder.positions);
+            for set in [
+                holder.absences.entry(reason).or_default(),
+                &mut holder.absent,
+            ] {
+                *set = set.union(&refused);
+            }
+        }
+    }
+
     pub fn get_verdict(&self) -> &Verdict {
         &self.verdict
     }

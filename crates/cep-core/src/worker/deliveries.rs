@@ -115,6 +115,9 @@ impl Worker {
             .coverage
             .intersect_missing(&block.positions)
             .subtract(&served);
+        if let Some(node) = pull.node {
+            self.watch.add_refusal(node, absence, &unserved);
+        }
         // A holder that lacks some leaves for these reasons serves nothing of their segment.
         let segment = self.coverage.positions.get_segment(block.segment);
         let absent_segment = segment

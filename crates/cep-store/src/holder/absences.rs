@@ -4,16 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cep_layout::{RangeSet, SegmentId, VersionId};
-use cep_messages::pull::{Absence, Absences, BlockOutcome};
+use cep_messages::pull::{Absence, Absences, BlockOutcome, MAX_ABSENT_RUN_COUNT};
 use cep_proof::GROUP_LEVEL;
 
 use super::groups::list_groups;
 use super::segment::{HeldSegment, rank_reason};
 use super::source_file::FileAbsences;
 use super::store::HolderStore;
-
-/// The limit of the runs of leaves in one list, which must fit a frame. Pulls find any others.
-const MAX_RUN_COUNT: usize = 1 << 18;
 
 /// The absences of all versions of a store, and their revision.
 pub struct AbsenceList {
@@ -104,7 +101,7 @@ impl HolderStore {
                         .entry(reason)
                         .or_default()
                         .push(id..id + 1);
-                } else if run_count < MAX_RUN_COUNT {
+                } else if run_count < MAX_ABSENT_RUN_COUNT {
                     run_count += groups.ranges().len();
                     absences
                         .leaves

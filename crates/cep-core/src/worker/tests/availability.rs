@@ -1,6 +1,7 @@
 //! Scenarios of probes, direct pulls and reports of unavailable ranges.
 
 use cep_layout::NodeId;
+use cep_messages::pull::MAX_ABSENT_RUN_COUNT;
 
 use super::*;
 
@@ -416,5 +417,40 @@ fn partition_that_precedes_the_first_pull_is_reported_with_slack() {
         scenario.run(Duration::from_secs(1), &serve_all);
         scenario.wait_for_report(&serve_all);
         assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+    }
+}
+
+#[test]
+fn pulls_complete_a_truncated_list_of_absences() {
+    let mut scenario = Scenario::new();
+    let runs = (0..MAX_ABSENT_RUN_COUNT as u64).map(|index| 2 * index..2 * index + 1);
+    scenario.absences.leaves = vec![(9, Absence::NotPublished, runs.collect())];
+    scenario.lost_cells = Some(ALL_CELLS.into());
+    let lack_second = |source, block: &ClaimedBlock| match block.segment {
+        1 => Some(BlockOutcome::absent(Absence::NotPublished)),
+        _ => serve_all(source, block),
+    };
+    scenario.wait_for_report(&lack_second);
+    scenario.provide_leader(&lack_second);
+    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+    assert_eq!(
+        scenario.worker.get_completion(),
+        Some(Completion::Unavailable)
+    );
+}
+
+#[test]
+fn tests_of_silent_replicas_do_not_delay_one_that_returns() {
+    for outage_s in 1..40 {
+        let mut scenario = Scenario::new();
+        scenario.add_replicas(1..4);
+        scenario.assign(1, 0..63, &[20]);
+        scenario.lost_cells = None;
+        scenario.set_fault(1, Fault::Dead);
+        (2..4).for_each(|source| scenario.set_fault(source, Fault::Partitioned));
+        scenario.run(Duration::from_secs(outage_s), &serve_all);
+        scenario.set_fault(1, None);
+        scenario.run(Duration::from_secs(20), &serve_all);
+        scenario.assert_complete();
     }
 }

@@ -540,7 +540,8 @@ impl Scenario {
             let leaves = RangeSet::from(0..FILE_BYTES / LEAF_BYTES);
             if let Some(reason) = reason {
                 absences.leaves.push((id, reason, leaves));
-            } else if self.refused.contains(&(address, id))
+            } else if !absences.is_truncated()
+                && self.refused.contains(&(address, id))
                 && let Some(BlockOutcome::Partial { served, reason }) =
                     behavior(source, &ClaimedBlock::new(id, leaves.clone()))
             {
