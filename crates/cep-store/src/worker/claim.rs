@@ -5,7 +5,9 @@
 
 use std::fs::{self, DirEntry, File};
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+
+use walkdir::WalkDir;
 
 use super::error::StoreError;
 use super::markers::{ends_with_hash, is_marker};
@@ -61,7 +63,11 @@ impl StatePaths {
                     .metadata()
                     .is_ok_and(|metadata| !metadata.is_file() || metadata.len() > 0)
         };
-        let Some(entry) = entries.iter().find(|entry| !is_unused_lock(entry)) else {
+        // A purge of old files leaves the directories of a tree's payload.
+        let is_purged =
+            |entry: &DirEntry| entry.path() == self.payload && has_no_file(&self.payload);
+        let is_used = |entry: &&DirEntry| !is_unused_lock(entry) && !is_purged(entry);
+        let Some(entry) = entries.iter().find(is_used) else {
             return Ok(false);
         };
         // A listing may miss the marker of a run that has started meanwhile.
@@ -112,6 +118,12 @@ impl StatePaths {
     fn get_claim_path(&self) -> PathBuf {
         self.directory.join(CLAIM_NAME)
     }
+}
+
+/// Returns whether `path` is a directory that contains only directories, at any depth.
+fn has_no_file(path: &Path) -> bool {
+    let mut entries = WalkDir::new(path).into_iter();
+    entries.all(|entry| entry.is_ok_and(|entry| entry.file_type().is_dir()))
 }
 
 /// Returns whether `entry` is hidden, like the remains of a deleted file on NFS, or is a plan that

@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::fixture::*;
+use crate::outputs::{assert_tree_is_complete, generate_tree};
 
 /// A strided request whose first run ended after the first of two segments.
 struct Interrupted {
@@ -214,4 +215,26 @@ fn blocks_survive_a_kill_before_any_sync() {
     fs::write(path, journal_at_kill).unwrap();
 
     assert_eq!(run.complete(), run.offsets.count());
+}
+
+#[test]
+fn tree_starts_again_after_a_purge_that_leaves_only_directories() {
+    let (version, output) = generate_tree();
+    let layout = version.select(None);
+    pull_missing(&output.open(&layout), &version);
+    for entry in walkdir::WalkDir::new(output.get_state_path("")) {
+        let entry = entry.unwrap();
+        if entry.file_type().is_file() {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let user_file = output.get_state_path("payload/e/notes");
+    fs::write(&user_file, "notes").unwrap();
+    let refusal = output.try_open(&layout, true).err();
+    assert!(matches!(refusal, Some(StoreError::ForeignState { .. })));
+
+    fs::remove_file(user_file).unwrap();
+    complete(&output.open(&layout), &version);
+
+    assert_tree_is_complete(&version, &output);
 }
