@@ -228,7 +228,7 @@ fn tree_starts_again_after_a_purge_that_leaves_only_directories() {
             fs::remove_file(entry.path()).unwrap();
         }
     }
-    let user_file = output.get_state_path("payload/e/notes");
+    let user_file = output.get_state_path("payload/notes");
     fs::write(&user_file, "notes").unwrap();
     let refusal = output.try_open(&layout, true).err();
     assert!(matches!(refusal, Some(StoreError::ForeignState { .. })));
