@@ -22,3 +22,7 @@ load to congested links, which time out too.
 tester `check-repairs`, `partitioned_client_repeats_lossy_follower.py`). No fix was tried.
 
 **Tests.** `dropped_replies_hang_calls.py`, `large_packets_dropped_after_handshake.py`.
+
+**Intermittent failures.** `large_packets_dropped_after_handshake.py` and `partitioned_client_repeats_lossy_follower.py` have each failed on an overloaded machine.
+They passed 88 and 72 runs at a load of about 50 on 32 cores, of which 24 each shared two cores with 60 busy loops. With the commands at nice 15 beside 40 busy loops on two cores,
+22 of 42 runs failed, but only because the script killed a command at its time limit. None exited with 4. I changed nothing.

@@ -52,9 +52,13 @@ addresses stay, because a rebuild without `cep recover` is documented to work. `
 | Exhaustive, 3 replicas, one epoch, no histories: 1 election, 1 entry, 1 restart | No violation in 9.0 million states |
 | The same with 2 elections, 2 entries, no further restart | No violation in 54.5 million states |
 | 2 entries and a restart, or 3 elections | Stopped after 200 s of a debug build, without a result. Five replicas were not tried |
-| Seeded model, 3 and 5 replicas, seeds 5,600 to 25,599 | No violation |
+| Seeded model, 3 and 5 replicas, seeds 5,600 to 29,144 and 32,600 to 53,599 | No lost entry. One `FalseDivergence`, below |
 
 The sweep that found the three forms had 246,200 seeds, so this one is weaker evidence.
+
+**Open: seed 29144.** A backup ends with the first entry of a move, which was never committed. The replica then stores a return whose list of addresses starts
+the same way, and after a restart `MoveReplay` takes that entry for applied. Its log counts as diverged, so it would be moved aside in favor of the others'.
+The trace shows no part of an epoch in this. I left it, since changes of the membership are to replace the returns.
 
 ## Cost
 
