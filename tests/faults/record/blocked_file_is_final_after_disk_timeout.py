@@ -45,5 +45,10 @@ print(*(describe_run(run, read_times[0]) for run in runs), sep="\n")
 early_reports = [[x for x in run.list_reports() if x["seen_at"] <= read_times[0] + 30] for run in runs]
 is_reported = all(reports and not any(x["confirmed"] for x in reports) for reports in early_reports)
 is_delivered = slow.verify_output() and slow.get_summary()["seen_at"] <= read_times[0] + DELAY_S + 10
-is_final = blocked.process.poll() == 3 and blocked.get_summary()["seen_at"] >= read_times[0] + DISK_TIMEOUT_S - 1
+is_final = (
+    bool(blocked.get_summary())
+    and blocked.process.wait(20) == 3
+    and blocked.get_summary()["seen_at"] >= read_times[0] + DISK_TIMEOUT_S - 1
+)
+print(f"{is_reported=} {is_delivered=} {is_final=}")
 sys.exit(int(not (is_reported and is_delivered and is_final)))

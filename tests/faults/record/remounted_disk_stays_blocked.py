@@ -35,7 +35,9 @@ try:
     repaired_at = time.monotonic()
     wait_for_runs([run], 30)
     print(describe_run(run, repaired_at))
-    is_complete = run.process.poll() == 0 and all((run.output / name).read_bytes() == files[name] for name in files)
+    is_complete = run.get_summary().get("state") == "complete" and all(
+        (run.output / name).read_bytes() == files[name] for name in files
+    )
 finally:
     is_released.set()
 withdrawals = [event for event in run.events if event.get("unavailable") == [] and event["seen_at"] > repaired_at]

@@ -49,7 +49,9 @@ finally:
     is_released.set()
 wait_for_runs([healthy], 10)
 print(f"{len(blocked_times)} blocked reads", *(describe_run(run, blocked_times[0]) for run in (blocked, healthy)), sep="\n")
-is_delivered = healthy.process.poll() == 0 and all((healthy.output / x).read_bytes() == files[x] for x in healthy_names)
+is_delivered = healthy.get_summary().get("state") == "complete" and all(
+    (healthy.output / x).read_bytes() == files[x] for x in healthy_names
+)
 full_reports = [x for x in blocked.list_reports() if count_reported_bytes(x) == BLOCKED_COUNT * FILE_BYTES]
 is_confirmed = any(report["confirmed"] for report in full_reports + healthy.list_reports())
 sys.exit(int(timely_bytes < BLOCKED_COUNT * FILE_BYTES or is_confirmed != IS_CONTROL or not is_delivered))
