@@ -10,6 +10,15 @@ says which entries are final, and the worker only copies it. `docs/architecture.
 
 All figures are single runs of a build with opt-level 1 on a busy machine. "Before" is the release build of d4e35c2.
 
+| Script in `tests/faults` | Before | After |
+|---|---|---|
+| `slow_read_error_is_reported_late.py` | No report in 45 s | 17.7 s |
+| `deleted_file_among_many_is_reported_late.py` | 2 of 12 files in 35 s | All after 13.8 s |
+| `healthy_files_delay_report_of_blocked_files.py` | Partly withdrawn; complete after 79 s | 22.9 s, and it stays |
+| `cached_read_withdraws_report.py` | Intermittent; 17.3 s in this run | 22.7 s |
+| `blocked_files_exceed_thread_limit.py` | The healthy file is reported | It is delivered |
+| `remounted_disk_stays_blocked.py` | Never completes | Complete 5.2 s after the remount |
+
 ## Finding the other blocked files
 
 Only its own read shows that a file is blocked, and such a read keeps its thread. A worker's pulls find about 8 files per 5 s.
@@ -44,8 +53,15 @@ untested, which never gives status 3. `untested_file_ends_as_unavailable.py` tes
 The review proposed that `EIO` marks its groups as damaged at once. A read has up to 256 groups, and `Damaged` is final: if finding the bad
 one takes over 12 s, intact bytes would end a request with status 3, and a drain would call them lost. They are therefore untested
 until the monitor has read each alone. Before, the node read a bad sector four times before it retired the group: for the pull, for its
-repetition, for a run of 16 groups, and alone. Now it is twice, and the entry has no gap between them. A failed prefetch is remembered in
-the open file for the same reason.
+repetition, for a run of 16 groups, and alone. Now it is twice, and the entry has no gap between them.
+
+The first attempt only remembered a failed prefetch in the open file, so that the pull's own read failed at once. With a sector that takes
+7 s, the report came after 27.7 s, and after 32.9 s behind a page cache. The waiter of a prefetch is often not the pull that needs the sector,
+and the read-ahead of each neighbor read it again, so the entry had gaps that restarted the worker's 12 s. Now the prefetch itself marks
+its groups, and skips those that are marked. Both reports come after 17.7 s.
+
+**Cost.** Groups are tested in order. Behind a page cache the kernel reads the sector twice, so the intact rest of that 1 MiB was reported,
+unconfirmed, for 6 s. A disk on which every read fails slowly ends a request with status 4, since most groups stay untested.
 
 ## A read that never returns
 
@@ -61,7 +77,16 @@ They do miss the move of an ancestor, so those are watched too. After an overflo
 compares 25,000 local files per step. A node with at most 250 segments takes no inotify instance, since one step of the poll covers them,
 and a user has only 128 by default.
 
+With 5,000 files per step, 75,000 deleted files among 150,000 were reported after 39.6 s, and with 25,000 after 19.3 s (that run also has the
+list's shortcut for intact segments). Each step visits all files that are known to be missing, so many small steps cost quadratic time.
+
 ## Revision
 
 Reasons that concern no segment of the node do not change the revision. With `Unready` in it, every open publication would have made all
 workers of all versions connect to that node.
+
+## The connection limit
+
+The ping reply no longer says that a node is full ([C7](bug-c7-connection-limit.md)). Without that hint, 240 of 300 workers reported a node with 48
+connections temporarily. With the leader's admission of receivers none did, in three runs. Without a leader it was not measured, and such
+reports are likely. The remedy would be a refusal before the handshake that counts as an answer.
