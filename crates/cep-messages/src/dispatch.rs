@@ -17,6 +17,8 @@ use std::time::Duration;
 use cep_layout::{Extent, NodeId, PeerId, RangeSet, SegmentId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::published_files::PublishedFiles;
+
 /// Identifies an assignment. Ordered by the time of issue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AssignmentId {
@@ -257,6 +259,7 @@ pub struct Holdings {
     pub unlisted_segments: RangeSet,
     /// The segments that the holder serves only from memory. They count as no copy.
     pub volatile_segments: RangeSet,
+    pub published_files: PublishedFiles,
     /// The size of the groups that the holder stores but does not serve.
     pub damaged_bytes: u64,
 }
@@ -271,6 +274,7 @@ impl Holdings {
             partial_segments: Vec::new(),
             unlisted_segments: RangeSet::new(),
             volatile_segments: RangeSet::new(),
+            published_files: PublishedFiles::default(),
             damaged_bytes: 0,
         }
     }

@@ -9,6 +9,7 @@ pub mod epoch;
 pub mod liveness;
 pub mod log;
 pub mod publication;
+pub mod published_files;
 pub mod pull;
 pub mod raft;
 pub mod replication;

@@ -2,6 +2,7 @@
 
 VARIANT selects the trigger; the default runs all. `shared`: 24 requests share a node that sends 2 MB/s. `short`: each of them
 takes it 1 s. `relay`: 12 requests relay the same bytes of a slow node.
+`slow`: one of 9 requests that share a node has a slow link. `uneven`: 8 requests each need two nodes, of which one is slower.
 `link`: the kernel limits the node, and the leader is killed. `kill`, `pause`: the holder of a slow request fails.
 Expected: the total is within 10% of the bytes that arrive, and the finish time within 25%. A stalled request has no rate and
 no finish time, and does not blame its worker.
@@ -89,7 +90,7 @@ def check_failed_holder(name, signal_number):
 
 
 cluster, problems = start_cluster(), set()
-variants = get_parameter("VARIANT", "shared short relay link kill pause").split()
+variants = get_parameter("VARIANT", "shared short relay slow uneven link kill pause").split()
 for variant, sizes in (("shared", [(1 + index % 4) * MB for index in range(24)]), ("short", [2 * MB] * 24)):
     if variant in variants:
         check_shared_source(variant, start_requests(variant, sizes, "--upload-limit", "2MB"))
@@ -97,6 +98,20 @@ if "relay" in variants:
     cluster.add_holder("relay", "--upload-limit", "1MB")
     cluster.publish_file("relay@v1", generate_bytes(30 * MB), "relay")
     check_shared_source("relay", [cluster.start_get("relay@v1", f"relay-{index}", None, "a") for index in range(12)])
+if "slow" in variants:
+    host, runs = Host(), start_requests("slow", [6 * MB] * 8, "--upload-limit", "2MB")
+    host.limit_download("1600kbit")
+    cluster.publish_file("slow@v2", generate_bytes(10 * MB), "slow")
+    check_shared_source("slow", [*runs, cluster.start_get("slow@v2", "slow-link", None, "a", prefix=host.prefix)])
+if "uneven" in variants:
+    for name, limit in (("narrow", "1MB"), ("wide", "3MB")):
+        cluster.add_holder(name, "--cache-size", 0, "--upload-limit", limit)
+        (path := cluster.directory / f"{name}.bin").write_bytes(generate_bytes(48 * MB))
+        cluster.publish_path("uneven@v1", path, name, "--as", name)
+    cluster.run_command("seal", "uneven@v1")
+    selections = [("narrow", "wide", "--range", f"{6 * index * MB}:{6 * MB}") for index in range(8)]
+    runs = [cluster.start_get("uneven@v1", f"uneven-{index}", None, *options) for index, options in enumerate(selections)]
+    check_shared_source("uneven", runs)
 if "link" in variants:
     host, sizes = Host(), [4 * MB] * 8
     host.limit_upload("8mbit")

@@ -9,7 +9,8 @@ use cep_messages::admin::{
 };
 use cep_messages::dispatch::Holdings;
 
-use super::segment_copies::SegmentCopies;
+use super::segment_copies::{SegmentCopies, SegmentHolder};
+use super::shared_files::SharedFiles;
 
 /// The copies of a version, as consecutive runs of all its cells.
 pub(super) struct VersionCopies<'a> {
@@ -18,57 +19,68 @@ pub(super) struct VersionCopies<'a> {
 }
 
 enum Copies {
-    /// Every byte has this many copies on disks, and this many in memory.
-    Uniform {
-        durable_count: i64,
-        volatile_count: i64,
-    },
+    Uniform(CopyCounts),
     /// The run is one segment, whose bytes differ within cells.
     Partial(SegmentId, Box<SegmentCopies>),
 }
 
+/// The copies of every byte of a run.
+#[derive(Clone, Copy)]
+struct CopyCounts {
+    durable_count: i64,
+    /// The copies on disks whose files are not announced, so that each may be another one's.
+    unidentified_count: i64,
+    volatile_count: i64,
+}
+
+impl CopyCounts {
+    fn is_lost(self) -> bool {
+        self.durable_count + self.unidentified_count + self.volatile_count == 0
+    }
+
+    /// Returns the availability of `byte_count` such bytes, and their known copies.
+    fn count_copies(self, byte_count: u64) -> (Availability, u32) {
+        let mut availability = Availability::default();
+        let max_count = self.durable_count + self.unidentified_count;
+        let min_count = self.durable_count.max(max_count.min(1));
+        match (min_count, max_count) {
+            _ if self.is_lost() => availability.unavailable_bytes = byte_count,
+            (0, _) => availability.volatile_bytes = byte_count,
+            (1, 1) => availability.single_copy_bytes = byte_count,
+            (1, _) => availability.unknown_bytes = byte_count,
+            _ => {}
+        }
+        (availability, min_count as u32)
+    }
+}
+
 impl<'a> VersionCopies<'a> {
     /// Combines `holdings`. Segments and cells that do not exist are ignored.
-    pub fn new<'b>(
-        manifest: &'a Manifest,
-        holdings: impl Iterator<Item = &'b Holdings> + Clone,
-    ) -> Self {
-        let partial_segments = group_partial_segments(manifest, holdings.clone());
-        // The changes of the durable and of the volatile copies, at each cell where a run starts.
-        let mut steps = BTreeMap::from([0, manifest.cell_count()].map(|cell| (cell, [0; 2])));
-        for holdings in holdings {
-            let volatile = holdings.segments.intersect(&holdings.volatile_segments);
-            for (kind, segments) in [holdings.segments.subtract(&volatile), volatile]
-                .iter()
-                .enumerate()
-            {
-                for cells in list_cells(manifest, segments).subtract(&holdings.damaged_cells) {
-                    steps.entry(cells.start as CellId).or_default()[kind] += 1;
-                    steps.entry(cells.end as CellId).or_default()[kind] -= 1;
-                }
-            }
-        }
+    pub fn new<'b>(manifest: &'a Manifest, holdings: impl Iterator<Item = &'b Holdings>) -> Self {
+        let all_holdings = Vec::from_iter(holdings);
+        let shared_files = SharedFiles::new(manifest, &all_holdings);
+        let partial_segments = group_partial_segments(manifest, &all_holdings, &shared_files);
+        let mut steps = list_count_changes(manifest, &all_holdings, &shared_files);
         for &segment in partial_segments.keys() {
             let cells = manifest.get_segment_cells(segment);
             steps.entry(cells.start).or_default();
             steps.entry(cells.end).or_default();
         }
         let mut runs = Vec::<(Range<CellId>, _)>::new();
-        let (mut durable_count, mut volatile_count) = (0, 0);
+        let mut totals = [0; 3];
         for ((&start, step), &end) in steps.iter().zip(steps.keys().skip(1)) {
-            durable_count += step[0];
-            volatile_count += step[1];
+            totals = std::array::from_fn(|kind| totals[kind] + step[kind]);
+            let [durable_count, unidentified_count, volatile_count] = totals;
+            let counts = CopyCounts {
+                durable_count,
+                unidentified_count,
+                volatile_count,
+            };
             let segment = manifest.find_cell_segment(start);
             match partial_segments.get(&segment) {
-                None => runs.push((
-                    start..end,
-                    Copies::Uniform {
-                        durable_count,
-                        volatile_count,
-                    },
-                )),
-                Some(holdings) if runs.last().is_none_or(|(cells, _)| cells.end <= start) => {
-                    let copies = Box::new(SegmentCopies::new(manifest, segment, holdings));
+                None => runs.push((start..end, Copies::Uniform(counts))),
+                Some(holders) if runs.last().is_none_or(|(cells, _)| cells.end <= start) => {
+                    let copies = Box::new(SegmentCopies::new(manifest, segment, holders));
                     runs.push((
                         manifest.get_segment_cells(segment),
                         Copies::Partial(segment, copies),
@@ -97,13 +109,7 @@ impl<'a> VersionCopies<'a> {
                 let parts = iter_segment_parts(manifest, cells.clone());
                 let run_bytes = parts.map(|part| part.count_bytes()).sum();
                 let (run_availability, copy_count) = match *copies {
-                    Copies::Uniform {
-                        durable_count,
-                        volatile_count,
-                    } => (
-                        classify_bytes(run_bytes, durable_count, volatile_count),
-                        durable_count as u32,
-                    ),
+                    Copies::Uniform(counts) => counts.count_copies(run_bytes),
                     Copies::Partial(segment, ref copies) => {
                         copies.count_copies(manifest.get_cell_range(segment, cells.clone()).offsets)
                     }
@@ -129,13 +135,10 @@ impl<'a> VersionCopies<'a> {
         let mut lost = RangeSet::new();
         for (cells, copies) in &self.runs {
             match copies {
-                Copies::Uniform {
-                    durable_count: 0,
-                    volatile_count: 0,
-                } => {
+                Copies::Uniform(counts) if counts.is_lost() => {
                     lost.push(cells.start.into()..cells.end.into());
                 }
-                Copies::Uniform { .. } => {}
+                Copies::Uniform(_) => {}
                 Copies::Partial(segment, copies) => {
                     let grid = self.manifest.get_cell_grid(*segment);
                     grid.find_cells(&copies.unserved)
@@ -150,7 +153,7 @@ impl<'a> VersionCopies<'a> {
     pub fn list_lost_ranges(&self) -> Vec<FileRange> {
         let mut ranges: Vec<FileRange> = Vec::new();
         for (cells, copies) in &self.runs {
-            if matches!(copies, Copies::Uniform { durable_count, volatile_count } if durable_count + volatile_count > 0)
+            if matches!(copies, Copies::Uniform(counts) if !counts.is_lost())
             {
                 continue;
             }
@@ -176,32 +179,51 @@ impl<'a> VersionCopies<'a> {
 
 fn list_lost_offsets(copies: &Copies, window: Range<u64>) -> Vec<Range<u64>> {
     match copies {
-        Copies::Uniform { .. } => vec![window],
+        Copies::Uniform(_) => vec![window],
         Copies::Partial(_, copies) => (copies.lost.iter_runs(window))
             .filter(|run| copies.count_bytes(&copies.lost, run.clone()) > 0)
             .collect(),
     }
 }
 
-fn classify_bytes(byte_count: u64, durable_count: i64, volatile_count: i64) -> Availability {
-    let mut availability = Availability::default();
-    match (durable_count, volatile_count) {
-        (0, 0) => availability.unavailable_bytes = byte_count,
-        (0, _) => availability.volatile_bytes = byte_count,
-        (1, _) => availability.single_copy_bytes = byte_count,
-        _ => {}
+/// Returns the changes of the fields of [`CopyCounts`], at each cell where a run starts.
+fn list_count_changes(
+    manifest: &Manifest,
+    all_holdings: &[&Holdings],
+    shared_files: &SharedFiles,
+) -> BTreeMap<CellId, [i64; 3]> {
+    let mut steps = BTreeMap::from([0, manifest.cell_count()].map(|cell| (cell, [0; 3])));
+    let mut add_copy = |kind: usize, cells: RangeSet| {
+        for cells in cells {
+            steps.entry(cells.start as CellId).or_default()[kind] += 1;
+            steps.entry(cells.end as CellId).or_default()[kind] -= 1;
+        }
+    };
+    let mut durable_cells = Vec::new();
+    for holdings in all_holdings {
+        let list_served = |segments| list_cells(manifest, &segments).subtract(&holdings.damaged_cells);
+        let durable = holdings.segments.subtract(&holdings.volatile_segments);
+        let omitted = &holdings.published_files.omitted_segments;
+        durable_cells.push(list_served(durable.subtract(omitted)));
+        add_copy(1, list_served(durable.intersect(omitted)));
+        add_copy(2, list_served(holdings.segments.subtract(&durable)));
     }
-    availability
+    let duplicate_cells = shared_files.find_duplicate_cells(manifest, &durable_cells);
+    for (cells, duplicates) in durable_cells.iter().zip(&duplicate_cells) {
+        add_copy(0, cells.subtract(duplicates));
+    }
+    steps
 }
 
 /// Returns the segments of which some holder serves parts of cells, each with all its holders.
 fn group_partial_segments<'a>(
     manifest: &Manifest,
-    holdings: impl Iterator<Item = &'a Holdings> + Clone,
-) -> BTreeMap<SegmentId, Vec<&'a Holdings>> {
+    all_holdings: &[&'a Holdings],
+    shared_files: &SharedFiles,
+) -> BTreeMap<SegmentId, Vec<SegmentHolder<'a>>> {
     let mut groups = BTreeMap::<SegmentId, Vec<_>>::new();
     let existing = 0..u64::from(manifest.segment_count());
-    for holdings in holdings.clone() {
+    for holdings in all_holdings {
         let listed = holdings.partial_segments.iter().map(|entry| entry.0.into());
         let unlisted = holdings.unlisted_segments.iter_within(existing.clone());
         let ids = listed
@@ -209,10 +231,16 @@ fn group_partial_segments<'a>(
             .chain(unlisted.flatten());
         groups.extend(ids.map(|id| (id as SegmentId, Vec::new())));
     }
-    for holdings in holdings {
+    let mut files = BTreeMap::<_, Vec<_>>::new();
+    for (segment, index, file) in shared_files.iter_files(&groups) {
+        files.entry((segment, index)).or_default().push(file);
+    }
+    for (index, holdings) in all_holdings.iter().enumerate() {
         for ids in holdings.segments.iter_within(existing.clone()) {
-            let range = groups.range_mut(ids.start as SegmentId..ids.end as SegmentId);
-            range.for_each(|(_, group)| group.push(holdings));
+            for (&id, group) in groups.range_mut(ids.start as SegmentId..ids.end as SegmentId) {
+                let files = files.remove(&(id, index)).unwrap_or_default();
+                group.push(SegmentHolder { holdings, files });
+            }
         }
     }
     groups

@@ -6,6 +6,7 @@
 mod copies;
 mod requests;
 mod segment_copies;
+mod shared_files;
 #[cfg(test)]
 mod tests;
 

@@ -1,13 +1,21 @@
 //! Counts the copies of each byte of a segment of which some holder serves parts of cells.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cep_layout::{CellId, Extent, LayoutError, Manifest, RangeSet, SegmentId};
 use cep_messages::admin::Availability;
 use cep_messages::dispatch::Holdings;
+use cep_messages::replication::FileIdentity;
 
 /// Copies that consist of parts are counted up to this number, which bounds the work per holder.
 const MAX_PARTIAL_COPY_COUNT: usize = 4;
+
+/// A holder of a segment, with those of its files that another holder may publish too.
+pub(super) struct SegmentHolder<'a> {
+    pub holdings: &'a Holdings,
+    pub files: Vec<FileIdentity>,
+}
 
 /// The extents are sets of file offsets. They may include the gaps of a strided segment.
 pub(super) struct SegmentCopies {
@@ -22,13 +30,13 @@ pub(super) struct SegmentCopies {
     pub lost: Extent,
     not_durable: Extent,
     not_replicated: Extent,
-    /// The offsets with at most one known copy that a holder with an unlisted segment may serve.
+    /// The offsets with at most one known copy to which an incomplete announcement may add one.
     unknown: Extent,
 }
 
 impl SegmentCopies {
     /// Combines the announcements of the holders of `segment`.
-    pub fn new(manifest: &Manifest, segment: SegmentId, holdings: &[&Holdings]) -> Self {
+    pub fn new(manifest: &Manifest, segment: SegmentId, holders: &[SegmentHolder]) -> Self {
         let extent = manifest.get_segment_extent(segment);
         let everything = Extent::from(extent.bounds());
         let create_unknown = || Self {
@@ -41,7 +49,7 @@ impl SegmentCopies {
             not_replicated: Extent::EMPTY,
             unknown: everything.clone(),
         };
-        let copies = create_unknown().add_holders(manifest, segment, holdings);
+        let copies = create_unknown().add_holders(manifest, segment, holders);
         copies.unwrap_or_else(|_| create_unknown())
     }
 
@@ -49,17 +57,45 @@ impl SegmentCopies {
         mut self,
         manifest: &Manifest,
         segment: SegmentId,
-        holdings: &[&Holdings],
+        holders: &[SegmentHolder],
     ) -> Result<Self, LayoutError> {
-        let mut unlisted = Extent::EMPTY;
-        for holdings in holdings {
-            let unserved = list_unserved_offsets(manifest, segment, holdings);
+        let (mut unlisted, mut unidentified) = (Extent::EMPTY, Extent::EMPTY);
+        let everything = Extent::from(self.segment.bounds());
+        // The offsets that the earlier holders serve from each file.
+        let mut counted = BTreeMap::<FileIdentity, Extent>::new();
+        let is_omitted = |holder: &&SegmentHolder| {
+            let omitted = &holder.holdings.published_files.omitted_segments;
+            omitted.contains(segment.into())
+        };
+        let identified = holders.iter().filter(|holder| !is_omitted(holder));
+        for holder in identified.chain(holders.iter().filter(is_omitted)) {
+            let SegmentHolder { holdings, files } = holder;
+            let mut unserved = list_unserved_offsets(manifest, segment, holdings);
             self.unserved = self.unserved.intersect(&unserved)?;
             if holdings.unlisted_segments.contains(segment.into()) {
                 unlisted = unlisted.union(&unserved)?;
             }
             if holdings.volatile_segments.contains(segment.into()) {
                 continue;
+            }
+            let served = everything.subtract(&unserved)?;
+            for (earlier, offsets) in &counted {
+                if files.iter().any(|file| file.may_equal(earlier)) {
+                    unserved = unserved.union(offsets)?;
+                }
+            }
+            for &file in files {
+                let offsets = counted.entry(file).or_insert(Extent::EMPTY);
+                *offsets = offsets.union(&served)?;
+            }
+            if is_omitted(&holder) {
+                // It is a known copy only where there is no other.
+                let duplicates = match self.whole_copy_count {
+                    0 => served.subtract(&self.scarce[0])?,
+                    _ => served,
+                };
+                unserved = unserved.union(&duplicates)?;
+                unidentified = unidentified.union(&duplicates)?;
             }
             if unserved.is_empty() {
                 self.whole_copy_count += 1;
@@ -80,8 +116,9 @@ impl SegmentCopies {
         };
         self.lost = self.unserved.subtract(&unlisted)?;
         self.not_durable = select_scarce(0).subtract(&unlisted)?;
-        self.not_replicated = select_scarce(1).subtract(&unlisted)?;
-        self.unknown = select_scarce(1).intersect(&unlisted)?;
+        let uncertain = unlisted.union(&unidentified)?;
+        self.not_replicated = select_scarce(1).subtract(&uncertain)?;
+        self.unknown = select_scarce(1).intersect(&uncertain)?;
         Ok(self)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cep_layout::{Extent, GROUP_BYTES, Manifest, ManifestBuilder, Pattern};
 use cep_messages::admin::{Availability, MAX_OVERVIEW_LOST_RANGES, MAX_OVERVIEW_VERSIONS};
 use cep_messages::log::RequestCommand;
+use cep_messages::replication::FileIdentity;
 use cep_messages::session::Outcome;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -196,9 +197,13 @@ fn copies_of_strided_replicas_match_a_count_of_each_group() {
         assert!(1 << manifest.cell_shift() > GROUP_BYTES);
         for _ in 0..30 {
             let mut all_holdings = vec![Holdings::new(VERSION, (1..66).into()); 2];
-            // The durable and the volatile copies of each group.
-            let mut counts = vec![[0; 2]; GROUP_COUNT as usize];
+            // The files on disks that serve each group, and the number of its copies in memory.
+            let mut copies = vec![(BTreeSet::new(), 0); GROUP_COUNT as usize];
             for _ in 0..rng.random_range(1..5) {
+                let file = FileIdentity {
+                    birth_time: Some(rng.random_range(0..2)),
+                    ..FileIdentity::from_inode(rng.random_range(0..2))
+                };
                 let stride = rng.random_range(1..9);
                 let (length, phase) = (rng.random_range(0..=stride), rng.random_range(0..stride));
                 let damaged = rng.random_range(0..2 * GROUP_COUNT);
@@ -207,14 +212,19 @@ fn copies_of_strided_replicas_match_a_count_of_each_group() {
                 let is_volatile = rng.random_bool(0.2);
                 let (served, unserved): (Vec<_>, Vec<_>) = (0..GROUP_COUNT).partition(is_served);
                 for group in served {
-                    counts[group as usize][usize::from(is_volatile)] += 1;
+                    let (files, volatile_count) = &mut copies[group as usize];
+                    files.extend((!is_volatile).then_some(file));
+                    *volatile_count += u32::from(is_volatile);
                 }
                 let unserved = unserved.into_iter().map(|group| group..group + 1).collect();
                 all_holdings.push(Holdings {
                     volatile_segments: (0..is_volatile.into()).into(),
+                    published_files: [(0, file)].into_iter().collect(),
                     ..create_partial_holdings(&manifest, 0, &unserved)
                 });
             }
+            let counts = copies.iter().map(|(files, count)| [files.len() as u32, *count]);
+            let counts = Vec::from_iter(counts);
             let (mut expected, mut lost_offsets) = (Availability::default(), RangeSet::new());
             for (group, counts) in (0..).zip(&counts) {
                 let offsets =
@@ -245,6 +255,69 @@ fn copies_of_strided_replicas_match_a_count_of_each_group() {
                 .get_cell_grid(0)
                 .find_cells(&(&lost_offsets).into());
             assert_eq!(copies.find_lost_cells(), lost_cells.collect());
+        }
+    }
+}
+
+#[test]
+fn copies_of_whole_cells_match_a_count_of_their_files() {
+    let manifest = create_large_manifest((0..1 << 30).into());
+    let mut rng = StdRng::seed_from_u64(101);
+    for _ in 0..40 {
+        // For each cell: its announced files, its pinned copies, and its copies in omitted files.
+        let mut copies = vec![(BTreeSet::new(), 0, 0); manifest.cell_count() as usize];
+        let mut all_holdings = Vec::new();
+        for _ in 0..rng.random_range(1..5) {
+            let (mut holdings, mut files) = (Holdings::new(VERSION, RangeSet::new()), Vec::new());
+            let mut omitted_segments = RangeSet::new();
+            for segment in 0..manifest.segment_count() {
+                let (ids, kind) = (segment.into()..u64::from(segment) + 1, rng.random_range(0..8));
+                let file = FileIdentity {
+                    filesystem_uuid: Some(rng.random_range(0..2)),
+                    ..FileIdentity::from_inode(rng.random_range(0..2))
+                };
+                let cells = manifest.get_segment_cells(segment);
+                let first_served = cells.start + rng.random_range(0..2);
+                let served = copies[first_served as usize..cells.end as usize].iter_mut();
+                match kind {
+                    0 => continue,
+                    1 => served.for_each(|copies| copies.1 += 1),
+                    2 => {
+                        served.for_each(|copies| copies.2 += 1);
+                        omitted_segments.push(ids.clone());
+                    }
+                    _ => {
+                        served.for_each(|copies| copies.0.extend([file]));
+                        files.push((segment, file));
+                    }
+                }
+                holdings.segments.push(ids);
+                (holdings.damaged_cells).insert(cells.start.into()..first_served.into());
+            }
+            holdings.published_files = files.into_iter().collect();
+            holdings.published_files.omitted_segments = omitted_segments;
+            all_holdings.push(holdings);
+        }
+        let mut expected = Availability::default();
+        for (files, pinned_count, omitted_count) in copies {
+            let cell_bytes = 1 << manifest.cell_shift();
+            match (files.len() + pinned_count, omitted_count) {
+                (0, 0) => expected.unavailable_bytes += cell_bytes,
+                (1, 0) | (0, 1) => expected.single_copy_bytes += cell_bytes,
+                (0 | 1, _) => expected.unknown_bytes += cell_bytes,
+                _ => {}
+            }
+        }
+        // A holder that serves nothing makes every segment take the path of partial ones.
+        let segments = (0..manifest.segment_count()).map(|id| (id, Extent::from(0..1 << 30)));
+        let empty_holdings = Holdings {
+            partial_segments: segments.collect(),
+            ..Holdings::new(VERSION, (0..manifest.segment_count().into()).into())
+        };
+
+        for extra_holdings in [None, Some(&empty_holdings)] {
+            let copies = VersionCopies::new(&manifest, all_holdings.iter().chain(extra_holdings));
+            assert_eq!(copies.count_copies(None).0, expected);
         }
     }
 }

@@ -170,7 +170,7 @@ fn get_device_directory(device: u64) -> PathBuf {
 }
 
 /// The path of a published file may have come to lead to a FIFO.
-fn open_without_waiting(path: &Path) -> io::Result<File> {
+pub(crate) fn open_without_waiting(path: &Path) -> io::Result<File> {
     let mut options = File::options();
     options.read(true).custom_flags(libc::O_NONBLOCK).open(path)
 }

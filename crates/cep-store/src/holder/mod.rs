@@ -26,6 +26,7 @@ mod file_sync;
 mod fragment;
 mod groups;
 mod holdings;
+mod identity;
 mod index_file;
 mod marker;
 mod monitor;

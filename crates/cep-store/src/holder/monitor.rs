@@ -13,6 +13,7 @@ use cep_layout::VersionId;
 use parking_lot::Mutex;
 
 use super::check::CheckScope;
+use super::identity::FilesystemCache;
 use super::recent_change::wait_for_timestamp_intervals;
 use super::segment::{CopyKey, HeldSegment};
 use super::source_file::Fingerprint;
@@ -37,6 +38,8 @@ pub struct Monitor {
     damage_ages: BTreeMap<(VersionId, CopyKey), u64>,
     /// The new fingerprints of the segments that have yet to be hashed.
     changed: Arc<Mutex<BTreeMap<(VersionId, CopyKey), Fingerprint>>>,
+    /// The versions with a file whose identity has yet to be announced.
+    identified: Arc<Mutex<BTreeSet<VersionId>>>,
     runner: JobRunner,
     watcher: Watcher,
     mounts: MountWatcher,
@@ -56,6 +59,7 @@ impl Monitor {
             cursor: Default::default(),
             damage_ages,
             changed: Arc::default(),
+            identified: Arc::default(),
             runner: JobRunner::default(),
             watcher: Watcher::new(SEGMENTS_PER_STEP),
             mounts: MountWatcher::start(),
@@ -81,6 +85,7 @@ impl Monitor {
             &mut self.runner,
         ));
         self.check_changed_files(segments);
+        self.announce_identified_files();
         self.retry_damaged_groups(damaged);
         let store = self.store.clone();
         let target = JobTarget {
@@ -163,10 +168,23 @@ impl Monitor {
 
     /// Reads all fingerprints first, so that recently changed files share one wait.
     fn check_changed_files(&mut self, segments: BTreeSet<(VersionId, CopyKey)>) {
+        let filesystems = Arc::new(Mutex::new(FilesystemCache::default()));
         let jobs = segments.into_iter().filter_map(|key| {
-            let changed = self.changed.clone();
+            let (changed, identified) = (self.changed.clone(), self.identified.clone());
+            let (store, filesystems) = (self.store.clone(), filesystems.clone());
             self.create_check(key, move |segment| {
-                let fingerprint = segment.bound.source.read_fingerprint();
+                let metadata = segment.bound.source.path.metadata().ok();
+                if let Some(metadata) = &metadata
+                    && !segment.is_pinned()
+                    && !segment.is_known_file(metadata)
+                {
+                    // A job that blocks must hold no lock.
+                    let mut cache = std::mem::take(&mut *filesystems.lock());
+                    store.identify_file(key.0, segment, metadata, &mut cache);
+                    *filesystems.lock() = cache;
+                    identified.lock().insert(key.0);
+                }
+                let fingerprint = metadata.as_ref().map(Fingerprint::from);
                 let health = segment.health.lock();
                 if let Some(fingerprint) = fingerprint.filter(|_| fingerprint != health.fingerprint)
                 {
@@ -186,6 +204,14 @@ impl Monitor {
             })
         });
         self.runner.run_jobs(jobs.collect());
+    }
+
+    /// An announcement lists all files of its version, so it waits until the cursor has left that.
+    fn announce_identified_files(&self) {
+        let is_visited = |id: &VersionId| self.cursor == Default::default() || *id != self.cursor.0;
+        for id in self.identified.lock().extract_if(.., is_visited) {
+            self.store.request_announcement(Some(id));
+        }
     }
 
     fn retry_damaged_groups(&mut self, ages: BTreeMap<(VersionId, CopyKey), u64>) {

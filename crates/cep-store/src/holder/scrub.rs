@@ -6,12 +6,10 @@ pub(super) mod page_cache;
 mod recheck;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use cep_layout::{RangeSet, SegmentId, VersionId};
 use cep_messages::pull::Absence;
@@ -24,11 +22,12 @@ use super::check::CheckScope;
 use super::error::HolderError;
 use super::file_sync::{is_aborted_filesystem, sync_changed_file};
 use super::groups::list_groups;
+use super::identity::FilesystemCache;
 use super::progress::record_progress;
 use super::segment::{CopyKey, HeldSegment};
 use super::store::HolderStore;
 use super::version::HeldVersion;
-use crate::filesystem::{DurabilityCache, read_filesystem_uuid};
+use crate::filesystem::DurabilityCache;
 use crate::io_error::IoContext;
 
 /// The copies that a check has not read. The default skips none.
@@ -188,7 +187,7 @@ impl HolderStore {
             .into_iter()
             .flat_map(|copy| copy.list_served_keys())
             .collect();
-        let mut uuids = BTreeMap::new();
+        let mut filesystems = FilesystemCache::default();
         for copy in published {
             let (keys, path) = (
                 copy.list_served_keys().subtract(&pinned_keys),
@@ -199,17 +198,10 @@ impl HolderStore {
             }
             record_progress();
             let metadata = path.metadata().context("access", path)?;
-            let birth_time = metadata.created().ok();
-            let birth_time = birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-            let current = FileIdentity {
-                inode: metadata.ino(),
-                birth_time: birth_time
-                    .filter(|time| !time.is_zero())
-                    .map(|time| time.as_millis() as u64),
-                filesystem_uuid: *uuids
-                    .entry(metadata.dev())
-                    .or_insert_with(|| read_filesystem_uuid(&File::open(path).ok()?)),
-            };
+            if self.identify_file(version, copy, &metadata, &mut filesystems) {
+                self.request_announcement(Some(version));
+            }
+            let current = copy.get_file_identity();
             // Another node may have reported the file before its replacement.
             let replaced = FileIdentity::from_inode(copy.bound.source.fingerprint.inode);
             let replaced = (replaced.inode != current.inode).then_some(replaced);

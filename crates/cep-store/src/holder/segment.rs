@@ -23,6 +23,7 @@ use super::check_lock::CheckLock;
 use super::file_cache::FileCache;
 use super::fragment::Fragment;
 use super::groups::get_covering_groups;
+use super::identity::KnownFile;
 use super::open_file::{ModalReader, ReadMode, is_disk_error};
 use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
@@ -56,6 +57,8 @@ pub(super) struct HeldSegment {
     /// Set if the edges of a fragment are in the binding's edge file.
     pub edge_source: Option<Box<SourceFile>>,
     pub health: Mutex<Health>,
+    /// Set once the published file has been examined.
+    pub known_file: Mutex<Option<KnownFile>>,
     /// Whether a reboot would lose its file or its index.
     pub is_volatile: AtomicBool,
     /// Whether the last scrub has found its file changed, and could not sync it.
@@ -88,6 +91,7 @@ impl HeldSegment {
             trees_path,
             edge_source,
             health,
+            known_file: Mutex::default(),
             is_volatile: AtomicBool::default(),
             is_unsynced: AtomicBool::default(),
             check_lock: CheckLock::default(),

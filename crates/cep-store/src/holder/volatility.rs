@@ -107,7 +107,7 @@ impl HeldVersion {
 }
 
 impl HeldSegment {
-    fn list_served_groups(&self) -> RangeSet {
+    pub(super) fn list_served_groups(&self) -> RangeSet {
         list_groups(&self.bound.extent).subtract(&self.list_unserved_groups())
     }
 }

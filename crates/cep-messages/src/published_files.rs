@@ -1,0 +1,128 @@
+//! The files in which a holder has its published segments. A file of several holders is one copy.
+
+use std::ops::Range;
+
+use cep_layout::{RangeSet, SegmentId};
+use serde::{Deserialize, Serialize};
+
+use crate::encode_into;
+use crate::replication::FileIdentity;
+
+/// Further files are left out. One takes about 7 bytes.
+pub const MAX_PUBLISHED_FILE_BYTES: usize = 8 << 20;
+
+/// Runs of segments, each with its file. The list stays encoded, since it may have a million entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedFiles {
+    entries: Vec<u8>,
+    /// The segments whose files exceed [`MAX_PUBLISHED_FILE_BYTES`].
+    pub omitted_segments: RangeSet,
+}
+
+/// One run, as its differences from the previous one. Neighboring files have similar values.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    first_segment: i32,
+    segment_count: u32,
+    inode: i64,
+    birth_time: Option<i64>,
+    /// Absent if it is unchanged.
+    filesystem_uuid: Option<Option<u128>>,
+}
+
+/// The values of the previous run.
+#[derive(Default)]
+struct Cursor {
+    first_segment: SegmentId,
+    inode: u64,
+    birth_time: u64,
+    filesystem_uuid: Option<u128>,
+}
+
+impl Cursor {
+    fn create_entry(&self, segments: &Range<SegmentId>, file: FileIdentity) -> Entry {
+        Entry {
+            first_segment: segments.start.wrapping_sub(self.first_segment) as i32,
+            segment_count: segments.end - segments.start,
+            inode: file.inode.wrapping_sub(self.inode) as i64,
+            birth_time: (file.birth_time).map(|time| time.wrapping_sub(self.birth_time) as i64),
+            filesystem_uuid: Some(file.filesystem_uuid)
+                .filter(|&uuid| uuid != self.filesystem_uuid),
+        }
+    }
+
+    fn apply_entry(&mut self, entry: &Entry) -> (Range<SegmentId>, FileIdentity) {
+        self.first_segment = self.first_segment.wrapping_add_signed(entry.first_segment);
+        self.inode = self.inode.wrapping_add_signed(entry.inode);
+        self.birth_time = (self.birth_time).wrapping_add_signed(entry.birth_time.unwrap_or(0));
+        self.filesystem_uuid = entry.filesystem_uuid.unwrap_or(self.filesystem_uuid);
+        let file = FileIdentity {
+            inode: self.inode,
+            birth_time: entry.birth_time.map(|_| self.birth_time),
+            filesystem_uuid: self.filesystem_uuid,
+        };
+        let end = self.first_segment.saturating_add(entry.segment_count);
+        (self.first_segment..end, file)
+    }
+}
+
+impl PublishedFiles {
+    /// Iterates over the runs. A segment is in several if the holder has it in several files.
+    pub fn iter(&self) -> impl Iterator<Item = (Range<SegmentId>, FileIdentity)> {
+        let (mut cursor, mut remaining) = (Cursor::default(), &self.entries[..]);
+        std::iter::from_fn(move || {
+            let entry;
+            (entry, remaining) = postcard::take_from_bytes(remaining).ok()?;
+            Some(cursor.apply_entry(&entry))
+        })
+    }
+}
+
+/// The items should be in ascending order of their segments.
+impl FromIterator<(SegmentId, FileIdentity)> for PublishedFiles {
+    fn from_iter<T: IntoIterator<Item = (SegmentId, FileIdentity)>>(items: T) -> Self {
+        let (mut files, mut cursor) = (Self::default(), Cursor::default());
+        let mut items = items.into_iter().peekable();
+        while let Some((first, file)) = items.next() {
+            let mut segments = first..first + 1;
+            while items.next_if_eq(&(segments.end, file)).is_some() {
+                segments.end += 1;
+            }
+            if files.entries.len() < MAX_PUBLISHED_FILE_BYTES {
+                let entry = cursor.create_entry(&segments, file);
+                encode_into(&entry, &mut files.entries);
+                cursor.apply_entry(&entry);
+            } else {
+                (files.omitted_segments).insert(segments.start.into()..segments.end.into());
+            }
+        }
+        files
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_are_restored_exactly_or_their_segments_are_named() {
+        let get_file = |segment: SegmentId| {
+            let index = u64::from(segment / 2);
+            FileIdentity {
+                inode: index.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+                birth_time: (index % 3 > 0).then_some(u64::MAX - index),
+                filesystem_uuid: (index % 5 > 1).then_some(u128::MAX),
+            }
+        };
+
+        let files = PublishedFiles::from_iter((0..1 << 20).map(|id| (id, get_file(id))));
+
+        let mut end = 0;
+        for (segments, file) in files.iter() {
+            assert_eq!((segments, file), (end..end + 2, get_file(end)));
+            end += 2;
+        }
+        assert!(0 < end && end < 1 << 20);
+        assert_eq!(files.omitted_segments, (end.into()..1 << 20).into());
+    }
+}

@@ -1,0 +1,104 @@
+//! Identifies the published files, so that one that several nodes publish counts as one copy.
+
+use std::collections::BTreeMap;
+use std::fs::Metadata;
+use std::os::unix::fs::MetadataExt;
+use std::time::UNIX_EPOCH;
+
+use cep_layout::{RangeSet, VersionId};
+use cep_messages::published_files::PublishedFiles;
+use cep_messages::replication::FileIdentity;
+
+use super::segment::HeldSegment;
+use super::store::HolderStore;
+use super::version::HeldVersion;
+use crate::filesystem::{DurabilityCache, open_without_waiting, read_filesystem_uuid};
+
+/// What one operation has learned about the file systems that it has accessed.
+#[derive(Default)]
+pub(super) struct FilesystemCache {
+    /// By device number.
+    uuids: BTreeMap<u64, Option<u128>>,
+    durabilities: DurabilityCache,
+}
+
+/// The identity of a published file, and the device number that it had.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct KnownFile {
+    identity: FileIdentity,
+    device: u64,
+}
+
+impl KnownFile {
+    fn new(metadata: &Metadata, filesystem_uuid: Option<u128>) -> Self {
+        let birth_time = metadata.created().ok();
+        let birth_time = birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let identity = FileIdentity {
+            inode: metadata.ino(),
+            birth_time: birth_time
+                .filter(|time| !time.is_zero())
+                .map(|time| time.as_millis() as u64),
+            filesystem_uuid,
+        };
+        let device = metadata.dev();
+        Self { identity, device }
+    }
+}
+
+impl HolderStore {
+    /// Records the identity of the published file of `copy`, which has `metadata`. Returns whether it is new.
+    pub(super) fn identify_file(
+        &self,
+        version: VersionId,
+        copy: &HeldSegment,
+        metadata: &Metadata,
+        cache: &mut FilesystemCache,
+    ) -> bool {
+        let uuid = *cache.uuids.entry(metadata.dev()).or_insert_with(|| {
+            read_filesystem_uuid(&open_without_waiting(&copy.bound.source.path).ok()?)
+        });
+        let file = Some(KnownFile::new(metadata, uuid));
+        let is_new = std::mem::replace(&mut *copy.known_file.lock(), file) != file;
+        if is_new {
+            // The mount above its path says nothing if a symbolic link has replaced a part of that.
+            self.examine_file(version, copy, &mut cache.durabilities);
+        }
+        is_new
+    }
+}
+
+impl HeldSegment {
+    /// Returns whether `metadata` is that of the file that was identified last.
+    pub(super) fn is_known_file(&self, metadata: &Metadata) -> bool {
+        let known = *self.known_file.lock();
+        known.is_some_and(|known| known == KnownFile::new(metadata, known.identity.filesystem_uuid))
+    }
+
+    /// Returns the identity of the published file. Until it has been examined, that is only its inode
+    /// number, so in doubt it equals another node's file. Does no I/O.
+    pub(super) fn get_file_identity(&self) -> FileIdentity {
+        let known = self.known_file.lock().map(|file| file.identity);
+        known.unwrap_or_else(|| {
+            let fingerprint = self.health.lock().fingerprint;
+            FileIdentity::from_inode(fingerprint.unwrap_or(self.bound.source.fingerprint).inode)
+        })
+    }
+}
+
+impl HeldVersion {
+    /// Returns the published files from which the node serves some group that it has not pinned.
+    pub(super) fn list_published_files(&self) -> PublishedFiles {
+        let is_necessary = |copy: &HeldSegment| {
+            let pinned = self.iter_copies(copy.bound.id);
+            let pinned = pinned.filter(|other| other.is_pinned());
+            let pinned_groups: RangeSet = pinned.flat_map(|other| other.list_served_groups()).collect();
+            pinned_groups.is_empty() && copy.is_intact()
+                || !copy.list_served_groups().subtract(&pinned_groups).is_empty()
+        };
+        let copies = self.segments.values();
+        let copies = copies.filter(|copy| !copy.is_pinned() && is_necessary(copy));
+        copies
+            .map(|copy| (copy.bound.id, copy.get_file_identity()))
+            .collect()
+    }
+}
