@@ -129,6 +129,8 @@ pub struct Download {
     pub received_bytes: Vec<CounterSample>,
     /// The download limit that the user has set.
     pub max_bytes_per_s: Option<u64>,
+    /// The highest recent rate, if the pulls spend nearly all their time outside their sources.
+    pub path_bytes_per_s: Option<u64>,
 }
 
 /// The value that a cumulative counter had some time before the report.

@@ -33,6 +33,7 @@ pub(super) struct Rates {
 pub(super) struct DownloadCounters {
     pub held_bytes: u64,
     pub max_bytes_per_s: Option<u64>,
+    pub path_bytes_per_s: Option<u64>,
     received_bytes: CounterHistory,
     reported_at: Duration,
 }
@@ -49,6 +50,7 @@ impl Rates {
             let counters = DownloadCounters {
                 held_bytes: download.held_bytes,
                 max_bytes_per_s: download.max_bytes_per_s,
+                path_bytes_per_s: download.path_bytes_per_s,
                 received_bytes,
                 reported_at: now,
             };

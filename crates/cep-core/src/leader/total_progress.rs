@@ -2,6 +2,7 @@
 //!
 //! A busy source serves its requests in turn, so the rate of one says nothing about its end.
 //! Requests that compete for a source therefore form a group, which ends at the group's rate.
+//! It ends later if one of its sources, or the link of one of its requests, needs longer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,7 +19,7 @@ struct PendingRequest {
     missing_bytes: u64,
     /// The sources that it pulls from or waits for. None if its own limit determines its rate.
     sources: Vec<PeerId>,
-    /// The time that it needs at its own limit.
+    /// The time that it needs at its own limit, or on its own link.
     min_remaining_s: f64,
     is_receiving: bool,
 }
@@ -42,7 +43,13 @@ impl Leader {
                 can_finish &= !session.has_lost_cells;
                 let throughput = self.measure_throughput(now, session.peer);
                 let sources = self.planner.list_sources(session.peer);
-                let limit = download.max_bytes_per_s;
+                // A path that limits a request to less than its share of a source is its own.
+                let path_limit = download
+                    .path_bytes_per_s
+                    .filter(|_| throughput.bytes_per_s > 0)
+                    .filter(|_| sources.iter().any(|&source| self.is_saturated(now, source)))
+                    .map(|rate| rate.max(throughput.bytes_per_s));
+                let limit = download.max_bytes_per_s.into_iter().chain(path_limit).min();
                 pending.push(PendingRequest {
                     peer: session.peer,
                     missing_bytes,
@@ -99,7 +106,19 @@ impl Leader {
             missing_bytes as f64 / rate.max(upload_rate.min(rate + freed_rate))
         });
         let min_times = pending.iter().map(|request| request.min_remaining_s);
-        times.chain(min_times).fold(0.0, f64::max)
+        let sources = groups.iter().flat_map(|group| &group.sources);
+        let source_times = sources.filter_map(|&source| self.estimate_upload_s(now, source));
+        times.chain(min_times).chain(source_times).fold(0.0, f64::max)
+    }
+
+    /// Returns the time that `source` needs for its unassigned first copies, if it is a saturated holder.
+    fn estimate_upload_s(&self, now: Duration, source: PeerId) -> Option<f64> {
+        let rate = self.rates.measure_upload_rate(now, source);
+        if rate <= 0.0 || !self.rates.is_saturated(now, source) {
+            return None;
+        }
+        let load = self.planner.get_holder_load(source, rate as u64)?;
+        Some(load.first_copy_bytes as f64 / rate)
     }
 }
 
