@@ -29,8 +29,7 @@ Those finish times were rounded up to seconds, with as little as 6 s left. They 
 
 **Cost.** One message of up to about 200 bytes per second from each receiving worker, which the planner never sees.
 
-**Limits.** A worker with a slow link that shares a saturated node counts in that node's group, so its finish time is too short until the node has free
-capacity. A `--download-limit` is known, and bounds it. Requests that need several saturated nodes of unequal load get the mean of those nodes' times.
+**Limits.** A group's time is too short if one of its nodes or requests is slower than the rest. [The review](review-storage-and-status.md) added a bound for each.
 
 **A wrong reason that a further case found.** 12 workers relayed the same bytes of a node that sent 1 MB/s. Those behind a relay received at the highest rate that they had
 ever seen, and were blamed on their own link. The search for a saturated source now follows the relays that are still pulling the same cell.

@@ -1,6 +1,6 @@
 """The status counts a file once for each node that publishes it, although its loss takes all those copies.
 
-Trigger: three nodes publish one file, a hard link of it, or overlapping parts of it. Then nodes fail, restart and get pinned copies.
+Trigger: three nodes publish one file, a hard link of it, or overlapping parts of it. Then they restart and get pinned copies.
 Expected: `single_copy_bytes` has exactly the bytes that `cep replicate --copies 2` copies. Separate files count twice.
 """
 

@@ -108,7 +108,10 @@ impl Leader {
         let min_times = pending.iter().map(|request| request.min_remaining_s);
         let sources = groups.iter().flat_map(|group| &group.sources);
         let source_times = sources.filter_map(|&source| self.estimate_upload_s(now, source));
-        times.chain(min_times).chain(source_times).fold(0.0, f64::max)
+        times
+            .chain(min_times)
+            .chain(source_times)
+            .fold(0.0, f64::max)
     }
 
     /// Returns the time that `source` needs for its unassigned first copies, if it is a saturated holder.

@@ -153,8 +153,7 @@ impl<'a> VersionCopies<'a> {
     pub fn list_lost_ranges(&self) -> Vec<FileRange> {
         let mut ranges: Vec<FileRange> = Vec::new();
         for (cells, copies) in &self.runs {
-            if matches!(copies, Copies::Uniform(counts) if !counts.is_lost())
-            {
+            if matches!(copies, Copies::Uniform(counts) if !counts.is_lost()) {
                 continue;
             }
             for part in iter_segment_parts(self.manifest, cells.clone()) {
@@ -201,7 +200,8 @@ fn list_count_changes(
     };
     let mut durable_cells = Vec::new();
     for holdings in all_holdings {
-        let list_served = |segments| list_cells(manifest, &segments).subtract(&holdings.damaged_cells);
+        let list_served =
+            |segments| list_cells(manifest, &segments).subtract(&holdings.damaged_cells);
         let durable = holdings.segments.subtract(&holdings.volatile_segments);
         let omitted = &holdings.published_files.omitted_segments;
         durable_cells.push(list_served(durable.subtract(omitted)));

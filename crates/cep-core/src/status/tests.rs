@@ -223,7 +223,9 @@ fn copies_of_strided_replicas_match_a_count_of_each_group() {
                     ..create_partial_holdings(&manifest, 0, &unserved)
                 });
             }
-            let counts = copies.iter().map(|(files, count)| [files.len() as u32, *count]);
+            let counts = copies
+                .iter()
+                .map(|(files, count)| [files.len() as u32, *count]);
             let counts = Vec::from_iter(counts);
             let (mut expected, mut lost_offsets) = (Availability::default(), RangeSet::new());
             for (group, counts) in (0..).zip(&counts) {
@@ -271,7 +273,10 @@ fn copies_of_whole_cells_match_a_count_of_their_files() {
             let (mut holdings, mut files) = (Holdings::new(VERSION, RangeSet::new()), Vec::new());
             let mut omitted_segments = RangeSet::new();
             for segment in 0..manifest.segment_count() {
-                let (ids, kind) = (segment.into()..u64::from(segment) + 1, rng.random_range(0..8));
+                let (ids, kind) = (
+                    segment.into()..u64::from(segment) + 1,
+                    rng.random_range(0..8),
+                );
                 let file = FileIdentity {
                     filesystem_uuid: Some(rng.random_range(0..2)),
                     ..FileIdentity::from_inode(rng.random_range(0..2))

@@ -64,7 +64,8 @@ impl Worker {
         self.held_bytes += delivery.selected_bytes;
         self.download_reporter
             .record_delivery(now, delivery.selected_bytes);
-        self.download_reporter.record_delays(round_trip, delivery.source_wait);
+        self.download_reporter
+            .record_delays(round_trip, delivery.source_wait);
         let unserved_bytes = pull.byte_count.saturating_sub(delivery.wire_bytes);
         self.next_pull_at = self
             .next_pull_at

@@ -53,7 +53,13 @@ impl DownloadReporter {
         }
     }
 
-    pub fn take_report(&mut self, now: Duration, held_bytes: u64, limit: Option<u64>, peak_bytes_per_s: u64) -> Download {
+    pub fn take_report(
+        &mut self,
+        now: Duration,
+        held_bytes: u64,
+        limit: Option<u64>,
+        peak_bytes_per_s: u64,
+    ) -> Download {
         let is_path_limited = self.round_trip > self.source_wait * PATH_DELAY_FACTOR;
         self.last_report = Some((now, held_bytes));
         Download {

@@ -83,7 +83,12 @@ impl Worker {
             .get_download_report_time()
             .is_some_and(|time| time <= now)
         {
-            let download = self.download_reporter.take_report(now, self.held_bytes, self.download_limit, self.rate_meter.get_bytes_per_s());
+            let download = self.download_reporter.take_report(
+                now,
+                self.held_bytes,
+                self.download_limit,
+                self.rate_meter.get_bytes_per_s(),
+            );
             self.actions
                 .push_back(Action::Report(WorkerReport::Download(download)));
         }

@@ -91,9 +91,14 @@ impl HeldVersion {
         let is_necessary = |copy: &HeldSegment| {
             let pinned = self.iter_copies(copy.bound.id);
             let pinned = pinned.filter(|other| other.is_pinned());
-            let pinned_groups: RangeSet = pinned.flat_map(|other| other.list_served_groups()).collect();
+            let pinned_groups: RangeSet = pinned
+                .flat_map(|other| other.list_served_groups())
+                .collect();
             pinned_groups.is_empty() && copy.is_intact()
-                || !copy.list_served_groups().subtract(&pinned_groups).is_empty()
+                || !copy
+                    .list_served_groups()
+                    .subtract(&pinned_groups)
+                    .is_empty()
         };
         let copies = self.segments.values();
         let copies = copies.filter(|copy| !copy.is_pinned() && is_necessary(copy));
