@@ -13,7 +13,7 @@ A repair that follows the status would never have run.
 | A hash of each identity | A missing birth time must match any, so a hash of the whole identity cannot be compared |
 | Announce the identities that `cep replicate` compares | Chosen. One rule, `FileIdentity::may_equal`, decides for both |
 
-The monitor's `stat` already returns the birth time. The UUID costs one `open` for each device and step, until the files are known. Entries are differences
+The monitor's `stat` already returns the birth time. The UUID and the durability cost a few calls for each device and step, and a second `stat` for each file, until the files are known. Entries are differences
 from the previous one, which I estimate at 7 bytes for a file. Beyond 8 MiB the bytes are `unknown_bytes`. An announcement waits until the monitor has left
 its version, or a version of a million files would be announced 4,000 times. The leader subtracts, for each cell, the holders whose file an earlier holder
 serves there, so a file that is blocked on one node still counts through another. The cost of a status with a million files is unmeasured.

@@ -7,15 +7,15 @@
 use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FsWord, major, minor};
 
-use super::ioctl::{has_block_map, read_filesystem_uuid};
+use super::ioctl::{has_block_map, open_without_waiting, read_filesystem_uuid};
 use super::mounts::MountTable;
 
 const RAMFS_MAGIC: FsWord = 0x8584_58f6;
@@ -109,8 +109,7 @@ impl DurabilityCache {
 
     /// The device number of a Btrfs file is that of its subvolume, not of a block device.
     fn examine_btrfs(&mut self, path: &Path) -> Durability {
-        let file = open_without_waiting(path).ok();
-        let uuid = file.as_ref().and_then(read_filesystem_uuid);
+        let uuid = read_filesystem_uuid(path);
         let mut name = format!("{:032x}", uuid.unwrap_or_default());
         for index in [8, 13, 18, 23] {
             name.insert(index, '-');
@@ -170,11 +169,6 @@ fn get_device_directory(device: u64) -> PathBuf {
 }
 
 /// The path of a published file may have come to lead to a FIFO.
-pub(crate) fn open_without_waiting(path: &Path) -> io::Result<File> {
-    let mut options = File::options();
-    options.read(true).custom_flags(libc::O_NONBLOCK).open(path)
-}
-
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::symlink;

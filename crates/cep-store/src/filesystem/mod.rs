@@ -5,7 +5,7 @@ mod ioctl;
 mod mount_watcher;
 mod mounts;
 
-pub(crate) use durability::{DurabilityCache, open_without_waiting};
+pub(crate) use durability::DurabilityCache;
 pub(crate) use ioctl::read_filesystem_uuid;
 pub use mount_watcher::MountWatcher;
 pub use mounts::MountTable;

@@ -12,7 +12,7 @@ use cep_messages::replication::FileIdentity;
 use super::segment::HeldSegment;
 use super::store::HolderStore;
 use super::version::HeldVersion;
-use crate::filesystem::{DurabilityCache, open_without_waiting, read_filesystem_uuid};
+use crate::filesystem::{DurabilityCache, read_filesystem_uuid};
 
 /// What one operation has learned about the file systems that it has accessed.
 #[derive(Default)]
@@ -54,9 +54,10 @@ impl HolderStore {
         metadata: &Metadata,
         cache: &mut FilesystemCache,
     ) -> bool {
-        let uuid = *cache.uuids.entry(metadata.dev()).or_insert_with(|| {
-            read_filesystem_uuid(&open_without_waiting(&copy.bound.source.path).ok()?)
-        });
+        let uuid = *cache
+            .uuids
+            .entry(metadata.dev())
+            .or_insert_with(|| read_filesystem_uuid(&copy.bound.source.path));
         let file = Some(KnownFile::new(metadata, uuid));
         let is_new = std::mem::replace(&mut *copy.known_file.lock(), file) != file;
         if is_new {
