@@ -113,6 +113,7 @@ pub enum WorkerReport {
     /// It is sent when the `current` nodes change.
     Unreachable(UnreachableNodes),
     /// The sources that have just answered after a long silence. Unlike a timeout, that shows congestion.
+    /// The first report of a session adds those that an earlier leader has throttled.
     LateAnswers(Vec<SocketAddr>),
     Download(Download),
 }

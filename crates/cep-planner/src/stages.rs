@@ -101,8 +101,10 @@ fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
     (is_idle && spare_bytes >= capacity / 3.0).then_some(spare_bytes)
 }
 
+/// A route around a congested node would only add to the load of its link.
 fn is_reachable(state: &State, receiver: PeerKey, source: PeerKey) -> bool {
-    let history = state.histories.get(receiver);
+    let is_congested = state.gates.is_congested(state.now, source);
+    let history = state.histories.get(receiver).filter(|_| !is_congested);
     history.is_none_or(|history| !history.is_unreachable(state.now, source))
 }
 

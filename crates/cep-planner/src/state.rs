@@ -122,8 +122,8 @@ impl State {
             self.histories.insert(key, History::default());
             self.gates.add_receiver(self.now, key, holder);
         } else if let Some(holder) = peer.node.zip(peer.address) {
-            let slot_count = self.settings.initial_slot_count.get().into();
-            self.gates.add_holder(key, holder, slot_count);
+            self.gates.add_node(self.now, holder, &self.settings);
+            self.gates.add_holder(key, holder);
         }
         key
     }

@@ -143,6 +143,11 @@ impl Leader {
 
     /// Catches up with the replicated state. It is cheap if nothing relevant has changed.
     pub fn synchronize(&mut self, now: Duration, state: &ClusterState) {
+        if self.catalog_generation.is_none() {
+            for (node, record) in state.nodes.iter() {
+                self.planner.expect_node(now, node, record.address);
+            }
+        }
         let generation = state.catalog.get_generation();
         if self.catalog_generation.replace(generation) != Some(generation) {
             self.synchronize_versions(now, state);

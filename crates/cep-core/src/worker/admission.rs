@@ -23,6 +23,8 @@ const STARVED_TIMER_DELAY: Duration = Duration::from_millis(25);
 pub(super) struct ThrottledSources {
     sources: BTreeMap<SocketAddr, ThrottledSource>,
     expires_at: Duration,
+    /// Whether the list is from an earlier session, and the current leader has yet to learn of it.
+    pub is_inherited: bool,
 }
 
 impl ThrottledSources {
@@ -56,6 +58,7 @@ impl Worker {
         self.throttled = ThrottledSources {
             sources: sources.iter().map(|&it| (it.address, it)).collect(),
             expires_at: now + SUSPICION_TIMEOUT,
+            is_inherited: false,
         };
         self.leave_queued_sources(now);
     }
@@ -72,8 +75,16 @@ impl Worker {
             .map(|source| (source.node, source.is_unresponsive));
         self.leader.queued_nodes = nodes.collect();
         self.leave_queued_sources(now);
-        let addresses = self.sources.take_late();
+        let mut addresses = self.sources.take_late(now);
         let is_reported = self.reporter.is_synchronized() && self.timer_delay < STARVED_TIMER_DELAY;
+        if is_reported && std::mem::take(&mut self.throttled.is_inherited) {
+            let responsive = self
+                .throttled
+                .sources
+                .values()
+                .filter(|it| !it.is_unresponsive);
+            addresses.extend(responsive.map(|source| source.address));
+        }
         if is_reported && !addresses.is_empty() {
             let report = WorkerReport::LateAnswers(addresses);
             self.actions.push_back(Action::Report(report));

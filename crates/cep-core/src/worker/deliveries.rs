@@ -54,7 +54,7 @@ impl Worker {
             source
                 .window
                 .record_delivery(now, delivery.wire_bytes, round_trip);
-            source.record_answer(now);
+            source.record_response(now, round_trip);
             if pull.node.is_none() {
                 source.relayed_at = now;
             }

@@ -246,6 +246,7 @@ impl Worker {
         self.is_acknowledged = true;
         self.leader.handle_attached(self.checked_at);
         self.reporter.set_attached(true);
+        self.throttled.is_inherited = true;
         self.download_reporter.handle_attached();
     }
 

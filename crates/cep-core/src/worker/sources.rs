@@ -17,6 +17,8 @@ pub const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(2500);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 /// An answer that ends this much silence is *late*. A source that only queues a pull answers a probe sooner.
 const LATE_ANSWER_SILENCE: Duration = Duration::from_millis(1500);
+/// A response within this time shows that a late answer has ended an outage, and that there is no queue.
+const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// The unanswered probes after which a source gets one per [`PROBE_INTERVAL`], so that they cannot
 /// fill a slow link. They never end: only sending reveals a connection that the source has dropped.
 const MAX_PROBE_COUNT: u32 = 5;
@@ -45,7 +47,8 @@ pub(super) struct SourceState {
     /// When the source last sent anything, or started to owe a response.
     pub heard_at: Duration,
     pub has_answered: bool,
-    has_answered_late: bool,
+    /// The first late answer that has been neither reported nor followed by a prompt response.
+    late_answer_at: Option<Duration>,
     /// When a relay, a stage or a cache at this address last answered a pull. Those share the
     /// connection with their node's own files.
     pub relayed_at: Duration,
@@ -67,8 +70,18 @@ impl SourceState {
 
     /// Records that anything has arrived from the source.
     pub fn record_answer(&mut self, now: Duration) {
-        self.has_answered_late |= now >= self.heard_at + LATE_ANSWER_SILENCE;
+        if now >= self.heard_at + LATE_ANSWER_SILENCE {
+            self.late_answer_at.get_or_insert(now);
+        }
         (self.heard_at, self.has_answered) = (now, true);
+    }
+
+    /// Records the response to a pull that has taken `round_trip`.
+    pub fn record_response(&mut self, now: Duration, round_trip: Duration) {
+        self.record_answer(now);
+        if round_trip < PROMPT_ROUND_TRIP {
+            self.late_answer_at = None;
+        }
     }
 
     pub fn handle_probe_reply(&mut self, now: Duration) {
@@ -160,15 +173,16 @@ impl Sources {
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         for state in self.states.values_mut() {
             state.heard_at = now.min(state.heard_at + pause);
-            state.has_answered_late = false;
+            state.late_answer_at = None;
             state.relayed_at = now.min(state.relayed_at + pause);
         }
     }
 
-    /// Returns the sources that have answered late since the last call.
-    pub fn take_late(&mut self) -> Vec<SocketAddr> {
+    /// Returns the sources that have answered late, and have been slow since. Each answer counts once.
+    pub fn take_late(&mut self, now: Duration) -> Vec<SocketAddr> {
         let late = self.states.iter_mut().filter_map(|(&address, state)| {
-            std::mem::take(&mut state.has_answered_late).then_some(address)
+            (state.late_answer_at).take_if(|time| now >= *time + PROMPT_ROUND_TRIP)?;
+            (!state.is_idle()).then_some(address)
         });
         late.collect()
     }

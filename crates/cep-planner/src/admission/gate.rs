@@ -24,10 +24,12 @@ const LATE_WINDOW_S: f64 = 7.0;
 /// The time without a late answer after which a limit grows. On a link that drops packets, a
 /// connection can be silent for most of it.
 const PERIOD_S: f64 = 20.0;
-/// The time for which late answers of other nodes prolong a throttle.
+/// The time for which a throttle is prolonged by late answers of other nodes, or by the lack of a session.
 const MAX_IDLE_THROTTLE_S: f64 = 120.0;
 /// The silence after which a node gets other receivers, and all suspect it. They report it 12 to 15 s later.
 const UNRESPONSIVE_TIMEOUT_S: f64 = 13.0;
+/// The silence after which all suspect a node without a session, as they would without a throttle.
+const DETACHED_TIMEOUT_S: f64 = 8.0;
 /// The time for which a slot takes new assignments, which amortizes its handshake, and that after
 /// which they are revoked if others wait.
 const SLOT_DURATION_S: f64 = 10.0;
@@ -39,11 +41,12 @@ pub struct Receiver {
     pub attached_at: f64,
 }
 
-/// A receiver that has lost its slot, and whose assignments from `address` must be revoked.
+/// A receiver that must learn at once of its state at a throttled node.
 #[derive(Clone, Copy, Debug)]
-pub struct Eviction {
+pub struct SlotChange {
     pub receiver: PeerKey,
-    pub address: SocketAddr,
+    /// Set if it has lost its slot, so that its assignments from this address must be revoked.
+    pub evicted_from: Option<SocketAddr>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,8 +63,8 @@ struct Throttle {
     reduced_at: f64,
     /// The last change of `slot_limit`, or `reduced_at`.
     adjusted_at: f64,
-    /// The last time at which a receiver waited, or `reduced_at`.
-    needed_at: f64,
+    /// The time at which it ends, unless there is a further reason for it.
+    expires_at: f64,
     /// Searches, which only read the state, append the receivers that they find no slot for.
     queue: RefCell<WaitQueue>,
     /// From this time on, a new request may exceed the limit by one slot. The congestion may be near
@@ -94,7 +97,7 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub fn new(address: SocketAddr, node: NodeId, initial_slot_count: usize) -> Self {
+    pub fn new(now: f64, address: SocketAddr, node: NodeId, initial_slot_count: usize) -> Self {
         Self {
             address,
             node,
@@ -106,7 +109,7 @@ impl Gate {
             completed_at: 0.0,
             released_at: f64::NEG_INFINITY,
             sent_bytes: VecDeque::new(),
-            answered_at: 0.0,
+            answered_at: now,
             late_receivers: VecDeque::new(),
             throttle: None,
         }
@@ -232,13 +235,14 @@ impl Gate {
         }
     }
 
-    /// A detached node reports no rate, so the progress of its receiver without late answers ends the throttle.
-    pub fn record_direct_progress(&mut self, now: f64, receiver: PeerKey) {
-        if let Some(throttle) = &mut self.throttle
-            && self.slots.contains_key(&receiver)
-            && now >= throttle.reduced_at + LATE_WINDOW_S
-        {
-            self.end_throttle(now);
+    /// A detached node reports no rate. A cell that its receiver has pulled directly ends the throttle
+    /// instead, unless `late_at`, the last late answer of any node, is recent.
+    pub fn record_direct_completion(&mut self, now: f64, receiver: PeerKey, late_at: f64) {
+        if self.slots.contains_key(&receiver) {
+            self.answered_at = now;
+            if now >= late_at + LATE_WINDOW_S {
+                self.end_throttle(now);
+            }
         }
     }
 
@@ -292,16 +296,27 @@ impl Gate {
     }
 
     /// Starts a throttle with one slot or halves its limit, and evicts the latest receivers beyond that.
-    pub fn reduce_limit(&mut self, now: f64) -> Vec<Eviction> {
+    pub fn reduce_limit(&mut self, now: f64) -> Vec<SlotChange> {
         let (justified_count, is_new) = (self.count_justified_slots(now), !self.is_throttled());
         let throttle = self.throttle.get_or_insert_default();
         (throttle.slot_limit, throttle.adjusted_at) = ((throttle.slot_limit / 2).max(1), now);
-        (throttle.reduced_at, throttle.needed_at) = (now, now);
+        throttle.reduced_at = now;
         let slot_limit = throttle.slot_limit.max(justified_count);
         if is_new || self.slots.len() > slot_limit {
             throttle.extra_slot_at = now + SLOT_DURATION_S;
         }
-        self.evict(now, |index, _| index >= slot_limit)
+        let mut changes = self.evict(now, |index, _| index >= slot_limit);
+        // The others would soon time out, and give up the only connections that are established.
+        changes.extend(
+            self.slots
+                .keys()
+                .filter(|_| is_new)
+                .map(|&receiver| SlotChange {
+                    receiver,
+                    evicted_from: None,
+                }),
+        );
+        changes
     }
 
     /// Doubles a limit that has caused no late answer for a period, and ends one that keeps nobody waiting
@@ -309,25 +324,29 @@ impl Gate {
     ///
     /// `late_at` is the last late answer of any throttled node. An idle node behind the same link has late
     /// heartbeats, so all its receivers would test it.
-    pub fn update_throttle(&mut self, now: f64, late_at: f64) -> Vec<Eviction> {
+    pub fn update_throttle(&mut self, now: f64, late_at: f64) -> Vec<SlotChange> {
         let (slot_limit, justified_count) =
             (self.get_slot_limit(now), self.count_justified_slots(now));
         let Some(throttle) = &mut self.throttle else {
             return Vec::new();
         };
         let waiter_count = throttle.queue.get_mut().len();
-        if waiter_count > 0 {
-            throttle.needed_at = now;
-        } else if now < throttle.reduced_at + MAX_IDLE_THROTTLE_S {
-            throttle.needed_at = throttle.needed_at.max(late_at);
-        }
-        if now >= throttle.needed_at + LATE_WINDOW_S
+        let is_recent = now < throttle.reduced_at + MAX_IDLE_THROTTLE_S;
+        let expires_at = match self.holder_count {
+            // The holdings of its next session can wait in the queue for long.
+            0 if is_recent => now + PERIOD_S,
+            _ if waiter_count > 0 => now + LATE_WINDOW_S,
+            _ if is_recent => late_at + LATE_WINDOW_S,
+            _ => now,
+        };
+        throttle.expires_at = throttle.expires_at.max(expires_at);
+        if now >= throttle.expires_at
             || justified_count > self.slots.len() + waiter_count + self.initial_slot_count
         {
             self.end_throttle(now);
             return Vec::new();
         }
-        if now >= throttle.adjusted_at + PERIOD_S {
+        if now >= throttle.adjusted_at + PERIOD_S && self.holder_count > 0 {
             (throttle.slot_limit, throttle.adjusted_at) = (slot_limit.saturating_mul(2), now);
         }
         let answered_at = self.answered_at;
@@ -338,15 +357,17 @@ impl Gate {
     }
 
     /// Releases the slots that `is_evicted` selects, which also gets their order of admission.
-    fn evict(&mut self, now: f64, is_evicted: impl Fn(usize, &Slot) -> bool) -> Vec<Eviction> {
+    fn evict(&mut self, now: f64, is_evicted: impl Fn(usize, &Slot) -> bool) -> Vec<SlotChange> {
         let mut slots = Vec::from_iter(self.slots.iter().map(|(&key, &slot)| (key, slot)));
         slots.sort_by(|left, right| left.1.admitted_at.total_cmp(&right.1.admitted_at));
         let mut evictions = Vec::new();
         for (index, (receiver, slot)) in slots.into_iter().enumerate() {
             if is_evicted(index, &slot) {
                 self.release_slot(now, receiver);
-                let address = self.address;
-                evictions.push(Eviction { receiver, address });
+                evictions.push(SlotChange {
+                    receiver,
+                    evicted_from: Some(self.address),
+                });
             }
         }
         evictions
@@ -354,12 +375,15 @@ impl Gate {
 
     /// Returns what `receiver` is told about this throttled gate.
     pub fn describe_throttle(&self, now: f64, receiver: PeerKey) -> ThrottledSource {
+        let is_unresponsive = match self.is_attached() {
+            true => now >= self.answered_at + UNRESPONSIVE_TIMEOUT_S && !self.is_idle(now),
+            false => now >= self.answered_at + DETACHED_TIMEOUT_S,
+        };
         ThrottledSource {
             node: self.node,
             address: self.address,
             is_admitted: self.slots.contains_key(&receiver),
-            is_unresponsive: now >= self.answered_at + UNRESPONSIVE_TIMEOUT_S
-                && !(self.is_idle(now) && self.is_attached()),
+            is_unresponsive,
         }
     }
 }

@@ -20,13 +20,14 @@ use std::net::SocketAddr;
 
 use cep_layout::NodeId;
 use cep_messages::dispatch::ThrottledSource;
-pub use gate::Eviction;
+pub use gate::SlotChange;
 use gate::{Gate, Receiver};
 use queue::Credential;
 use rustc_hash::FxHashMap;
 use slotmap::{SecondaryMap, SlotMap};
 
 use crate::peers::PeerKey;
+use crate::settings::Settings;
 
 slotmap::new_key_type! {
     struct GateKey;
@@ -45,17 +46,21 @@ pub struct Gates {
 }
 
 impl Gates {
-    pub fn add_holder(
+    /// Adds the gate of a node unless it exists, so that late answers count before the node has attached.
+    pub fn add_node(
         &mut self,
-        key: PeerKey,
+        now: f64,
         (node, address): (NodeId, SocketAddr),
-        initial_slot_count: usize,
+        settings: &Settings,
     ) {
-        let create = || {
-            self.gates
-                .insert(Gate::new(address, node, initial_slot_count))
-        };
-        let gate = *self.by_address.entry(address).or_insert_with(create);
+        let slot_count = settings.initial_slot_count.get().into();
+        let create = || self.gates.insert(Gate::new(now, address, node, slot_count));
+        self.by_address.entry(address).or_insert_with(create);
+    }
+
+    /// Attaches the holder `key` of a node that has been added.
+    pub fn add_holder(&mut self, key: PeerKey, (node, address): (NodeId, SocketAddr)) {
+        let gate = self.by_address[&address];
         self.gates[gate].holder_count += 1;
         self.gates[gate].node = node;
         self.by_source.insert(key, gate);
@@ -104,8 +109,12 @@ impl Gates {
         }
     }
 
+    pub fn has_throttles(&self) -> bool {
+        !self.throttled.is_empty()
+    }
+
     pub fn is_throttled(&self, source: PeerKey) -> bool {
-        !self.throttled.is_empty() && self.find_gate(source).is_some_and(Gate::is_throttled)
+        self.has_throttles() && self.find_gate(source).is_some_and(Gate::is_throttled)
     }
 
     /// Returns whether congestion explains a timeout of `source`, so that it says nothing about the path.
@@ -176,12 +185,12 @@ impl Gates {
         }
     }
 
-    /// Records that `receiver` has got new bytes from any source.
-    pub fn record_progress(&mut self, now: f64, receiver: PeerKey) {
+    /// Records that `receiver` has completed a cell that no attached holder and no relay has.
+    pub fn record_direct_completion(&mut self, now: f64, receiver: PeerKey) {
         self.throttled.retain(|&key| {
             let gate = &mut self.gates[key];
             if !gate.is_attached() {
-                gate.record_direct_progress(now, receiver);
+                gate.record_direct_completion(now, receiver, self.late_at);
             }
             gate.is_throttled()
         });
@@ -202,13 +211,13 @@ impl Gates {
         now: f64,
         address: SocketAddr,
         receiver: PeerKey,
-    ) -> Vec<Eviction> {
+    ) -> Vec<SlotChange> {
         let Some(&late_key) = self.by_address.get(&address) else {
             return Vec::new();
         };
         let is_confirmed = self.gates[late_key].record_late_answer(now, receiver);
         let is_oversubscribed = self.gates[late_key].is_oversubscribed(now);
-        let mut evictions = Vec::new();
+        let mut changes = Vec::new();
         for (key, gate) in &mut self.gates {
             let is_new = is_oversubscribed
                 && !gate.is_throttled()
@@ -216,21 +225,21 @@ impl Gates {
                     || gate.is_stalled(now) && gate.is_oversubscribed(now));
             if is_new || key == late_key && gate.is_throttled() {
                 self.throttled.extend(is_new.then_some(key));
-                evictions.extend(gate.reduce_limit(now));
+                changes.extend(gate.reduce_limit(now));
                 self.late_at = now;
             }
         }
-        evictions
+        changes
     }
 
     /// Does the periodic work of the throttled gates.
-    pub fn update_throttles(&mut self, now: f64) -> Vec<Eviction> {
+    pub fn update_throttles(&mut self, now: f64) -> Vec<SlotChange> {
         let keys = self.throttled.iter();
-        let evictions = Vec::from_iter(
+        let changes = Vec::from_iter(
             keys.flat_map(|&key| self.gates[key].update_throttle(now, self.late_at)),
         );
         self.throttled.retain(|&key| self.gates[key].is_throttled());
-        evictions
+        changes
     }
 
     /// Returns the throttled nodes, and whether `receiver` may contact each.

@@ -15,7 +15,7 @@ pub use outbox::collect_cells;
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 
-use crate::admission::Eviction;
+use crate::admission::SlotChange;
 use crate::assignments::{ActiveAssignment, Piece};
 use crate::cells::RegionId;
 use crate::peers::PeerKey;
@@ -81,13 +81,17 @@ impl Dispatcher {
         }
     }
 
-    /// Revokes the assignments of receivers that have lost their slots, and tells them so at once.
-    pub fn evict_receivers(&mut self, state: &mut State, evictions: Vec<Eviction>) {
-        for Eviction { receiver, address } in evictions {
+    /// Revokes the assignments of evicted receivers, and sends each receiver its list of throttled nodes.
+    pub fn apply_slot_changes(&mut self, state: &mut State, changes: Vec<SlotChange>) {
+        for SlotChange {
+            receiver,
+            evicted_from,
+        } in changes
+        {
             let uses_node = |assignment: &&ActiveAssignment| {
                 let sources = assignment.loads.iter();
                 let mut sources = sources.filter_map(|load| state.peers.get_source(load.source));
-                sources.any(|source| source.address == address)
+                sources.any(|source| Some(source.address) == evicted_from)
             };
             let assignments = state.assignments[receiver].assignments.iter();
             let ids = Vec::from_iter(assignments.filter(uses_node).map(|active| active.id));

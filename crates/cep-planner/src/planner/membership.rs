@@ -49,6 +49,12 @@ impl Planner {
         self.state.index.remove_version(id);
     }
 
+    /// Adds a node that may attach later. Congestion can delay that, while workers pull from it directly.
+    pub fn expect_node(&mut self, now: Duration, node: NodeId, address: SocketAddr) {
+        let state = &mut self.state;
+        (state.gates).add_node(now.as_secs_f64(), (node, address), &state.settings);
+    }
+
     /// Adds a holder in place of any earlier session of `peer` or `node`. It serves nothing until
     /// [`handle_holdings`](Self::handle_holdings).
     pub fn add_holder(&mut self, now: Duration, peer: PeerId, node: NodeId, address: SocketAddr) {

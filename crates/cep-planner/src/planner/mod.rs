@@ -195,8 +195,8 @@ impl Planner {
     fn run_tick(&mut self, now: Duration, is_stable: bool) {
         (self.joined_count, self.joined_bulk_count) = (0, 0);
         let state = &mut self.state;
-        let evictions = state.gates.update_throttles(state.now);
-        self.dispatcher.evict_receivers(state, evictions);
+        let changes = state.gates.update_throttles(state.now);
+        self.dispatcher.apply_slot_changes(state, changes);
         self.dispatcher.offer_free_slots(state);
         for id in state.active_versions.clone() {
             let get_rate = |holder| state.network.get_uplink(holder).bytes_per_s;

@@ -49,8 +49,8 @@ impl Planner {
             WorkerReport::LateAnswers(addresses) => {
                 let state = &mut self.state;
                 for &address in addresses {
-                    let evictions = state.gates.record_late_answer(state.now, address, key);
-                    self.dispatcher.evict_receivers(state, evictions);
+                    let changes = state.gates.record_late_answer(state.now, address, key);
+                    self.dispatcher.apply_slot_changes(state, changes);
                 }
             }
             WorkerReport::Download(_) => {}
@@ -143,11 +143,13 @@ impl Planner {
         let new_bytes = progress.held_bytes.saturating_sub(old_bytes.unwrap_or(0));
         record_rates(state, key, progress, new_bytes);
         if new_bytes > 0 {
-            state.gates.record_progress(state.now, key);
             state.histories[key].route_search_at = state.now;
         }
         let completed_masks = collect_masks(state, key, &progress.completed_cells);
         for &(region, cells) in &completed_masks {
+            if state.gates.has_throttles() && has_sourceless_cell(state, key, (region, cells)) {
+                state.gates.record_direct_completion(state.now, key);
+            }
             state.index.complete_cells(key, region, cells);
             trim_exclusions(state, key, region);
         }
@@ -194,6 +196,12 @@ impl Planner {
             self.dispatcher.offer_source(&self.state, source, region);
         }
     }
+}
+
+fn has_sourceless_cell(state: &State, key: PeerKey, (id, cells): (RegionId, CellMask)) -> bool {
+    let region = state.index.find_region(state.index[key].version, id);
+    let relayed = region.map_or(0, |region| region.relays.counts.select_positive());
+    cells & !relayed & !state.get_version(key).get_stored_cells(id) != 0
 }
 
 fn collect_masks(state: &State, key: PeerKey, cells: &RangeSet) -> Vec<(RegionId, CellMask)> {

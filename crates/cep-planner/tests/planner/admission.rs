@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cep_layout::PeerId;
-use cep_messages::dispatch::UploadLoad;
+use cep_messages::dispatch::{Progress, UploadLoad, WorkerReport};
 
 use crate::cluster::{Cluster, SEGMENT_BYTES};
 use crate::{TIMEOUT, add_worker};
@@ -69,6 +69,13 @@ fn send_quickly(cluster: &mut Cluster, step_count: usize, is_late: bool) {
         };
         (cluster.planner).handle_upload_load(cluster.now, HOLDER, load);
         run_planner_for(cluster, STEP.as_secs_f64(), is_late);
+    }
+}
+
+fn request_direct_slots(cluster: &mut Cluster, workers: &[PeerId]) {
+    for &worker in workers {
+        let lost_cells = cluster.planner.get_lost_cells(worker);
+        (cluster.planner).update_direct_slots(cluster.now, worker, &lost_cells);
     }
 }
 
@@ -200,17 +207,35 @@ fn detached_holder_admits_its_receivers_one_at_a_time() {
     throttle_holder(&mut cluster);
     cluster.remove_peer(HOLDER);
     for _ in 0..5 {
-        run_planner_for(&mut cluster, 2.0, false);
-        for &worker in &workers {
-            let lost_cells = cluster.planner.get_lost_cells(worker);
-            (cluster.planner).update_direct_slots(cluster.now, worker, &lost_cells);
-        }
+        run_planner_for(&mut cluster, 0.5, false);
+        request_direct_slots(&mut cluster, &workers);
         let is_admitted =
             |worker: &mut _| get_admission(&cluster, *worker) == Some(Admission::Admitted);
         let admitted = Vec::from_iter(workers.extract_if(.., is_admitted));
         assert_eq!(admitted.len(), 1);
         cluster.remove_peer(admitted[0]);
     }
+}
+
+#[test]
+fn direct_pull_ends_the_throttle_of_a_detached_holder() {
+    let (mut cluster, workers) = create_cluster();
+    throttle_holder(&mut cluster);
+    cluster.remove_peer(HOLDER);
+    run_planner_for(&mut cluster, 10.0, false);
+    request_direct_slots(&mut cluster, &workers);
+    let is_admitted =
+        |&worker: &_| cluster.planner.list_throttled(cluster.now, worker)[0].is_admitted;
+    let admitted = workers.iter().copied().find(is_admitted).unwrap();
+    let completed_cells = cluster.planner.get_lost_cells(admitted);
+    let report = WorkerReport::Progress(Progress {
+        completed_cells,
+        ..Progress::default()
+    });
+    cluster
+        .planner
+        .handle_report(cluster.now, admitted, &report);
+    assert_eq!(get_admission(&cluster, workers[1]), None);
 }
 
 #[test]

@@ -189,7 +189,6 @@ fn workers_progress_behind_a_very_slow_holder_link() {
 }
 
 #[test]
-#[ignore = "a link of 6 kB/s still collapses in some seeds"]
 fn removal_passes_the_queue_of_a_very_slow_holder_link() {
     run_holder_link_seeds(Some(6_000.0), 5_000_145..5_000_245);
 }

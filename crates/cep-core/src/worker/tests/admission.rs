@@ -37,10 +37,12 @@ fn count_requests(scenario: &Scenario) -> usize {
         + scenario.count_actions(|action| matches!(action, Action::Pull(_) | Action::Probe(_)))
 }
 
+fn is_late_report(action: &Action) -> bool {
+    matches!(action, Action::Report(WorkerReport::LateAnswers(_)))
+}
+
 #[test]
 fn only_an_answer_after_a_long_silence_is_reported() {
-    let is_report =
-        |action: &Action| matches!(action, Action::Report(WorkerReport::LateAnswers(_)));
     for (fault, is_expected) in [
         (Fault::Slow(SECOND), false),
         (Fault::Slow(2 * SECOND), true),
@@ -52,11 +54,24 @@ fn only_an_answer_after_a_long_silence_is_reported() {
         scenario.assign(1, 0..24, &[0]);
         scenario.run(10 * SECOND, &serve_all);
         assert_eq!(
-            scenario.count_actions(is_report) > 0,
+            scenario.count_actions(is_late_report) > 0,
             is_expected,
             "{fault:?}"
         );
     }
+}
+
+#[test]
+fn end_of_an_outage_is_not_reported() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(0, Fault::Paused);
+    scenario.assign(1, ALL_CELLS, &[0]);
+    scenario.run(2 * SECOND, &serve_all);
+    scenario.set_fault(0, Fault::Slow(3 * TICK));
+    scenario.resume_requests();
+    scenario.run(3 * SECOND, &serve_all);
+    assert_ne!(scenario.served[0], RangeSet::new());
+    assert_eq!(scenario.count_actions(is_late_report), 0);
 }
 
 #[test]
@@ -95,6 +110,17 @@ fn queued_worker_completes_without_a_leader() {
     scenario.lost_cells = None;
     scenario.run(12 * SECOND, &serve_all);
     scenario.assert_complete();
+}
+
+#[test]
+fn new_leader_learns_of_the_throttled_nodes_once() {
+    let mut scenario = Scenario::new();
+    run_throttled(&mut scenario, Admission::Queued, 2);
+    scenario.worker.handle_attached();
+    scenario.run(3 * SECOND, &serve_all);
+    let addresses = [0, 1].map(|index| get_source(index).address);
+    let report = Action::Report(WorkerReport::LateAnswers(addresses.into()));
+    assert_eq!(scenario.count_actions(|action| *action == report), 1);
 }
 
 #[test]
