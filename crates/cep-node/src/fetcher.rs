@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 /// While it waits for the network, the fetcher shows this often that no disk is blocked.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
-/// How long one fetcher waits in all for bytes that their holder has yet to test. Unlike a blocked
+/// How long one fetcher waits in all for bytes that their holder has yet to bind or test. Unlike a blocked
 /// file, those have no timeout at the holder.
 const MAX_UNTESTED_WAIT: Duration = Duration::from_secs(60);
 /// The priority of pinned copies: that of large requests, so that neither starves the other.
@@ -152,7 +152,7 @@ impl FetchBlocks for BlockFetcher {
         let (holder, response) = self.run_pull(holders, pull, true)?;
         for block in &response.blocks {
             if let BlockOutcome::Partial { reason, .. } = block.outcome
-                && matches!(reason, Absence::Untested | Absence::Blocked)
+                && !reason.is_final()
             {
                 self.temporary_absence = self.temporary_absence.max(Some(reason));
             }
@@ -203,9 +203,16 @@ async fn fetch_response(
 ) -> Option<(Source, Response)> {
     let (blocks, started_at) = (pull.blocks.clone(), pool.get_origin().elapsed());
     let (mut fetch, mut wait) = (pool.create_fetch(Lane::Bulk, pull, sources), None);
+    let mut incomplete = None;
     let (source, response) = loop {
         match fetch.next_response().await {
+            // The caller would repeat the running attempt, whose bytes may be on a slow link already.
+            Ok(answer) if fetch.has_attempts() && !answer.1.is_complete() => {
+                incomplete = Some(answer);
+                continue;
+            }
             Ok(answer) => break answer,
+            Err(_) if incomplete.is_some() => return incomplete,
             Err(Refusal::Exhausted) if !awaits_return => return None,
             Err(_) => {}
         }

@@ -78,6 +78,11 @@ impl Fetch {
         }
     }
 
+    /// Returns whether any source has yet to answer the pull.
+    pub fn has_attempts(&self) -> bool {
+        !self.attempts.is_empty()
+    }
+
     pub fn get_choice(&mut self) -> &mut SourceChoice {
         &mut self.choice
     }

@@ -71,6 +71,10 @@ pub struct Response {
 }
 
 impl Response {
+    pub fn is_complete(&self) -> bool {
+        (self.blocks.iter()).all(|block| block.outcome == BlockOutcome::Complete)
+    }
+
     pub fn count_payload_bytes(&self) -> usize {
         self.blocks.iter().map(|block| block.payload.len()).sum()
     }
