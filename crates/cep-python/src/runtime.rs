@@ -55,7 +55,7 @@ pub fn get_runtime(_py: Python<'_>) -> PyResult<&'static Runtime> {
     reseed_after_fork()?;
     let mut runtime = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
     runtime.get_or_create(|| {
-        // Each concurrent request has its own connections, and the default limit is 1,024.
+        // Concurrent requests need connections to sources and to the workers that they relay to.
         let _ = cep_transport::raise_descriptor_limit();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let mut builder = Builder::new_multi_thread();
