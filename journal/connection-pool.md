@@ -31,6 +31,9 @@ reported as verified. Encoding, decryption, verification and every handler run o
 The last had a cost that we had not expected. A test with 200 clients in 10 processes no longer made its holder busy, since a holder counts
 connections. Its readers now have a credential each.
 
+A second connection was first opened only for pulls of 1 MiB, as before. Reading the code again showed that 32 requests on one
+connection never get fast enough for such pulls, so the outstanding bytes of the connection now decide. The machine was too noisy to measure that change.
+
 ### Dead connections without a timeout
 
 After 30 s of a partition, the next retransmission is over 20 s away. A connection is *stalled* after 5 s without a byte. The monitor's
@@ -73,6 +76,10 @@ A holder that is less than 4 times slower keeps its share, and so does one that 
 |---|---|---|
 | Four reads of 4 MiB | 17.5 to 17.6 s each | 0.43, 0.01, 0.02 and 0.01 s |
 | A copy of 16 MiB | 141 s | 1.0 s |
+
+A pull names its node, so that another node at that address is no evidence for it. The chaos checker showed the cost for streams, and direct reads
+had it too: without a leader, they failed at a node that had lost its identity and published the same bytes again. The refusal now names the node that answers,
+and a direct read tries that one. Omitting the name would have renewed the lease of the lost node.
 
 Copies first kept their rule that any error ends a source. `interrupted_drain_exhausts_target.py` then passed by luck: the restart fell
 into a pause of the rate limit. A copy now waits for a failed source as a request does, until the time of a report or the end of its lease.

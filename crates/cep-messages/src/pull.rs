@@ -225,6 +225,8 @@ pub enum FromSource {
     /// Ends a pull that names another node, without data.
     WrongNode {
         id: u64,
+        /// The source's ID if it is a holder.
+        node: Option<NodeId>,
     },
     ProbeReply(ProbeReply),
     Absences(Absences),

@@ -282,7 +282,8 @@ impl<'a> Responder<'a> {
         }
         match request {
             ToSource::Pull(pull) if !self.state.is_addressed(pull.node) => {
-                self.writer.queue(&FromSource::WrongNode { id: pull.id })?;
+                let (id, node) = (pull.id, self.state.get_probe_reply().node);
+                self.writer.queue(&FromSource::WrongNode { id, node })?;
             }
             ToSource::Pull(mut pull) => {
                 check_size(&pull.blocks)?;

@@ -60,7 +60,7 @@ pub struct SourceChoice {
 
 impl SourceChoice {
     /// Creates a choice among `sources`, which are in order of preference. Only a pull that
-    /// `is_optional` leaves a busy source alone.
+    /// `is_optional` leaves a busy source alone, and may go to a node that has replaced one.
     pub fn new(sources: impl IntoIterator<Item = Source>, is_optional: bool) -> Self {
         Self {
             candidates: sources.into_iter().map(Candidate::new).collect(),
@@ -75,6 +75,9 @@ impl SourceChoice {
         meters: &mut SourceMeters,
         monitor: &HolderMonitor,
     ) -> Step {
+        if self.is_optional {
+            self.add_successors(meters);
+        }
         for candidate in self.candidates.iter_mut().filter(|_| self.is_optional) {
             let penalty = meters.get(candidate.source).get_penalty(now, BUSY_DELAY);
             if candidate.attempt == Attempt::Untried && penalty == Some(Penalty::Busy) {
@@ -135,11 +138,14 @@ impl SourceChoice {
     /// The holder `source` has named the `cache` of the pull, or is to be asked again.
     pub fn handle_referral(&mut self, source: Source, cache: Option<SocketAddr>) {
         self.set_attempt(source, Attempt::Untried);
-        let holder = None;
-        if let Some(cache) = cache.map(|address| Source { address, holder })
-            && self.candidates.iter().all(|other| other.source != cache)
-        {
-            self.candidates.insert(0, Candidate::new(cache));
+        if let Some(address) = cache {
+            self.add_candidate(
+                0,
+                Source {
+                    address,
+                    holder: None,
+                },
+            );
         }
     }
 
@@ -177,6 +183,23 @@ impl SourceChoice {
         }
         (self.candidates.iter())
             .any(|candidate| candidate.attempt != Attempt::Ended || can_return(candidate))
+    }
+
+    /// A node that has lost its identity may have published the same bytes again. A direct read has
+    /// cached its holders, and may have no leader to learn that from.
+    fn add_successors(&mut self, meters: &SourceMeters) {
+        for index in 0..self.candidates.len() {
+            let source = self.candidates[index].source;
+            if let holder @ Some(_) = meters.get(source).successor {
+                self.add_candidate(self.candidates.len(), Source { holder, ..source });
+            }
+        }
+    }
+
+    fn add_candidate(&mut self, index: usize, source: Source) {
+        if !self.iter_sources().any(|other| other == source) {
+            self.candidates.insert(index, Candidate::new(source));
+        }
     }
 
     /// Returns whether several attempts run, and bytes have arrived since the start of the latest.

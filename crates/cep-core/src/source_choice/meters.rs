@@ -44,6 +44,8 @@ pub(super) struct Meter {
     /// When a choice last selected it.
     pub selected_at: Option<Duration>,
     pub penalty: Option<(Penalty, Duration)>,
+    /// Another node that has answered at its address.
+    pub successor: Option<NodeId>,
     compared_at: Duration,
     comparison_interval: Duration,
 }
@@ -91,6 +93,11 @@ impl SourceMeters {
         let meter = self.get_mut(source);
         meter.received_bytes += byte_count;
         meter.waiting_since = meter.waiting_since.and(Some(now));
+    }
+
+    /// Records the `node` that has answered in place of `source`.
+    pub fn set_successor(&mut self, source: Source, node: Option<NodeId>) {
+        self.get_mut(source).successor = node;
     }
 
     pub fn add_penalty(&mut self, now: Duration, source: Source, penalty: Penalty) {

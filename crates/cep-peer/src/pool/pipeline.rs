@@ -29,7 +29,7 @@ pub(super) enum ProtocolError {
     #[error("a response does not match its request")]
     Malformed,
     #[error("another node listens at that address")]
-    WrongNode,
+    WrongNode(Option<NodeId>),
 }
 
 /// One pull on the wire, and the pulls of readers that it consists of.
@@ -236,9 +236,9 @@ impl Pipeline {
                     outbox.push((recipient, Event::Referred(cache)));
                 }
             }
-            FromSource::WrongNode { .. } => return Err(ProtocolError::WrongNode),
+            FromSource::WrongNode { node, .. } => return Err(ProtocolError::WrongNode(node)),
             FromSource::ProbeReply(reply) if self.holder.is_some() && reply.node != self.holder => {
-                return Err(ProtocolError::WrongNode);
+                return Err(ProtocolError::WrongNode(reply.node));
             }
             FromSource::ProbeReply(_) => {
                 outbox.extend(self.probes.drain(..).map(|to| (to, Event::ProbeReply)));

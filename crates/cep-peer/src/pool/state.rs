@@ -306,6 +306,9 @@ impl PoolState {
             ConnectionError::Transport(cause) => Some(cause),
             ConnectionError::Protocol(_) => None,
         };
+        if let ConnectionError::Protocol(ProtocolError::WrongNode(node)) = error {
+            self.meters.set_successor(key.source, *node);
+        }
         let is_local = cause.is_some_and(is_local_error);
         if connection.is_unconfirmed {
             // The source may have closed it for lack of use, or have restarted since.

@@ -291,7 +291,7 @@ async fn answer_that_does_not_fit_its_pull_fails_the_connection() {
             FromSource::Deferred { id: id + 1 },
             FromSource::Busy { id },
             FromSource::Referred { id, caches },
-            FromSource::WrongNode { id },
+            FromSource::WrongNode { id, node: None },
             FromSource::Absences(Default::default()),
         ]
     };

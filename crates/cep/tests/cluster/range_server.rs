@@ -96,7 +96,16 @@ async fn node_refuses_the_requests_that_name_another_node() {
             .exchange_messages(ToSource::ListHoldings { version, node })
             .await;
 
-        assert_eq!(response != FromSource::WrongNode { id: 7 }, is_addressed);
+        assert_eq!(
+            !matches!(
+                response,
+                FromSource::WrongNode {
+                    id: 7,
+                    node: Some(_)
+                }
+            ),
+            is_addressed
+        );
         assert_eq!(matches!(list, FromSource::Absences(_)), is_addressed);
     }
 }
