@@ -84,3 +84,24 @@ and a direct read tries that one. Omitting the name would have renewed the lease
 Copies first kept their rule that any error ends a source. `interrupted_drain_exhausts_target.py` then passed by luck: the restart fell
 into a pause of the rate limit. A copy now waits for a failed source as a request does, until the time of a report or the end of its lease.
 A publication does not, because its caller waits and a rerun is cheap.
+
+## Cost
+
+Release builds against d4e35c2, alternating, on loopback and tmpfs. Other work kept the load average of the 32 cores between 20 and 2,400, so single
+runs differ by a factor of 2 in time and by 20% in CPU time. The table has the client's CPU time, as ratios of the medians of 5 to 9 runs. The new build
+also has other changes.
+
+| Case | First series | Second series |
+|---|---|---|
+| `time_reads` | 1.01 | 1.03 |
+| `time_stream`, 512 MiB | 0.92 | 1.02 |
+| `cep get`, 512 MiB | 1.02 | 1.03 |
+| `cep get` at 10 MB/s | 1.00 | 1.07 |
+| 32 concurrent streams of 32 MiB from one node | 1.09 | 1.05 |
+| 30,000 reads of 4 KiB, client on one core | 0.98 | 0.97 |
+| The same on all cores | 1.26 | |
+
+The median time of a read of 4 KiB was 1.0 and 1.09 times the old on one core, and 1.2 to 1.4 times on all cores. It never was lower, so a cost
+of some tens of microseconds is likely. We guessed a further wake-up from the timer of each fetch, but the counts of system calls and context switches
+are nearly equal, and the profile is flat. What remains is more locks, allocations and cache lines that move between the caller's thread and the connection's.
+This needs an idle machine. The rate of copies was not compared.
