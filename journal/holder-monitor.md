@@ -40,6 +40,7 @@ The design was only reasoned. The worker's scenarios, the simulator and the faul
 | After 6 s without an acknowledgement, the other holders get a ping, which starts their 20 s | 5 s, and their time counts from the unacknowledged segment | An idle stream pings every 8 s, so the report came after 33 s |
 | Only a path timeout reveals a partition | A connection that is evicted with an unanswered pull causes a ping too | With 300 holders and 64 connections, each was closed after 2.8 s. The report grew by 64 holders at a time, and was incomplete after 37 s. Now it is complete after 24 s |
 | Blocked files need no worker | The other holders of a blocked range are tested | Holders do not know of each other, so 16 replicas on one file system would block one after another |
+| A pull names its node, which removes the aliases | A node that answers a ping at a holder's address counts as a holder of its ranges, once its list is loaded. It confirms nothing | The chaos checker found a holder that had published its files again under a new ID, just before all schedulers failed. A stream reported the bytes that it served |
 | The list replaces all negative replies | Final replies complete a list that is truncated | A list ends after 262,144 runs |
 
 ## Options that were not built

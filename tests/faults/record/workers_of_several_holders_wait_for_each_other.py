@@ -37,6 +37,6 @@ runs = [
 wait_for_runs(runs, get_parameter("TIMEOUT_S", 150))
 states = collections.Counter(run.get_summary().get("state", "running") for run in runs)
 print(dict(states), "durations:", sorted(round(run.get_duration()) for run in runs)[:: max(1, WORKER_COUNT // 12)])
-slowest_run = max(runs, key=lambda run: run.get_duration())
+slowest_run = max(runs, key=lambda run: (not is_cut_off_in_time(run, 60), run.get_duration()))
 print(describe_run(slowest_run, slowest_run.started_at), slowest_run.get_summary().get("error"))
 sys.exit(int(not all(is_cut_off_in_time(run, 60) for run in runs)))

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::VersionId;
+use cep_layout::{NodeId, VersionId};
 use cep_messages::liveness::LateNode;
 use cep_messages::pull::Absences;
 
@@ -39,6 +39,8 @@ pub(super) struct HolderState {
     pub ping_reply: (Duration, Duration),
     /// Whether a ping has been answered without delay since the last one was sent.
     pub is_prompt: bool,
+    /// When a ping last found another node at its address, and that node.
+    pub successor: Option<(Duration, NodeId)>,
     pub tested_at: Option<Duration>,
     /// The latest end of its lease according to any replica or reply.
     leased_until: Duration,

@@ -145,6 +145,7 @@ impl HolderMonitor {
         let round_trip = now.saturating_sub(sent_at.max(self.clock.resumed_at));
         let (holder, time) = self.get_holder(now, node);
         let Some(reply) = reply.filter(|reply| reply.node == Some(node)) else {
+            holder.successor = reply.and_then(|reply| Some((time, reply.node?)));
             holder.ping_reply = Default::default();
             return holder.add_failure(time);
         };

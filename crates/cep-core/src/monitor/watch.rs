@@ -70,6 +70,8 @@ struct WatchedHolder {
     is_suspect: bool,
     is_failing: bool,
     is_queued: bool,
+    /// Whether no catalog has named it. It has the address of a holder, whose files it may have published.
+    is_presumed: bool,
     /// When the path to any source stopped, if it has sent nothing since. Its heartbeats then prove nothing.
     cut_off_at: Option<Duration>,
 }
@@ -122,6 +124,7 @@ impl AvailabilityWatch {
     /// Adds that `node` holds `positions`. A report of them stays until it has answered.
     pub fn add_holdings(&mut self, node: NodeId, positions: &RangeSet) {
         let holder = self.holders.entry(node).or_default();
+        holder.is_presumed = false;
         self.verdict.is_lost &= positions.subtract(&holder.positions).is_empty();
         (holder.positions, holder.list) = (holder.positions.union(positions), Arc::default());
     }
@@ -154,7 +157,10 @@ impl AvailabilityWatch {
 
     /// Iterates over the holders that store any of `positions`.
     pub fn iter_holders(&self, positions: &RangeSet) -> impl Iterator<Item = NodeId> {
-        let holders = self.holders.iter();
+        let holders = self
+            .holders
+            .iter()
+            .filter(|(_, holder)| !holder.is_presumed);
         holders.filter_map(|(&node, holder)| holder.positions.intersects(positions).then_some(node))
     }
 
@@ -191,17 +197,26 @@ impl AvailabilityWatch {
             .filter(|&timeout_at| Some(timeout_at) >= self.first_update_at)
             .map(|timeout_at| timeout_at.saturating_sub(ACKNOWLEDGEMENT_TIMEOUT));
         let queued_nodes = scope.queued_nodes.unwrap_or(const { &BTreeMap::new() });
+        let mut successors = Vec::new();
         for (&node, holder) in &mut self.holders {
             let (state, _) = monitor.get_holder(now, node);
             let queued = queued_nodes.get(&node).copied();
             let mut cut_off_times = holder.cut_off_at.into_iter().chain(stalled_at);
             holder.cut_off_at = cut_off_times.find(|&time| state.heard_at < Some(time));
+            if let Some((_, id)) = state
+                .successor
+                .filter(|&(time, _)| Some(time) >= self.first_update_at)
+            {
+                successors.push((id, node));
+            }
+            let list = state.lists.get(&self.version);
             let is_silent = state.is_overdue(time)
+                || holder.is_presumed && list.is_none_or(|list| list.valid_at.is_none())
                 || time >= state.alive_until.max(self.trusted_until)
                 || (holder.cut_off_at).is_some_and(|since| time >= since + SUSPICION_TIMEOUT);
             (holder.is_queued, holder.is_suspect) = (queued.is_some(), queued.unwrap_or(is_silent));
             holder.is_failing = !holder.is_queued && state.is_failing(time);
-            if let Some(list) = state.lists.get(&self.version)
+            if let Some(list) = list
                 && !Arc::ptr_eq(&list.absences, &holder.list)
             {
                 holder.list = list.absences.clone();
@@ -220,6 +235,16 @@ impl AvailabilityWatch {
         }
         let lost = scope.lost_by_leader.map(|lost| lost.intersect(missing));
         self.request_evidence(now, monitor, leaves, missing, lost.unwrap_or_default());
+        for (id, node) in successors {
+            let former = &self.holders[&node];
+            let successor = WatchedHolder {
+                address: former.address,
+                positions: former.positions.clone(),
+                is_presumed: true,
+                ..Default::default()
+            };
+            self.holders.entry(id).or_insert(successor);
+        }
     }
 
     /// A position becomes unsupported when no holder may serve it, and stays so until one has answered.
@@ -283,7 +308,8 @@ impl AvailabilityWatch {
             if is_recent(list.and_then(|list| list.valid_at), now, SUSPICION_TIMEOUT) {
                 claimed = claimed.subtract(&holder.iter_absent(Absence::is_final).collect());
             }
-            self.verdict.is_lost &= claimed.is_empty() || state.get_loss_time(now).is_some();
+            self.verdict.is_lost &=
+                holder.is_presumed || claimed.is_empty() || state.get_loss_time(now).is_some();
             let is_cut_off = holder.is_failing
                 && state.is_overdue(time.saturating_sub(QUERY_INTERVAL))
                 && time < state.alive_until
@@ -336,8 +362,12 @@ impl AvailabilityWatch {
             }
             let is_listed = holder.absent.intersects(unsupported);
             let is_doubted = !is_decisive && holder.positions.intersects(&doubted);
-            let needs_list =
-                state.take_list_request(time, version, holder.is_failing || is_doubted, is_listed);
+            let needs_list = state.take_list_request(
+                time,
+                version,
+                holder.is_failing || holder.is_presumed || is_doubted,
+                is_listed,
+            );
             let mut blocks = Vec::new();
             if !is_recent(state.tested_at, time, TEST_INTERVAL) {
                 let tested = if holder.is_failing {

@@ -51,7 +51,6 @@ use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
 pub use stream::MIN_WINDOW_BYTES;
 use stream::Stream;
-pub use supervision::PathError;
 use supervision::RELAYED_PING_DELAY;
 use unavailable::Report;
 pub use unavailable::{ReportState, UnavailableExtent};

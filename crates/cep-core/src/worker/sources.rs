@@ -162,13 +162,6 @@ impl Sources {
         self.states.remove(&address);
     }
 
-    /// Removes and returns the sources that owe no reply.
-    pub fn take_unused(&mut self) -> impl Iterator<Item = SocketAddr> {
-        let unused =
-            (self.states).extract_if(.., |_, state| state.is_idle() && state.probe_count == 0);
-        unused.map(|(address, _)| address)
-    }
-
     /// Excludes a pause of this process from every source's silence.
     pub fn skip_pause(&mut self, now: Duration, pause: Duration) {
         for state in self.states.values_mut() {

@@ -17,19 +17,6 @@ const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
 pub(super) const RELAYED_PING_DELAY: Duration = Duration::from_secs(5);
 const MAX_RELAYED_PING_COUNT: usize = 8;
 
-/// Why a connection to a source has failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PathError {
-    /// The kernel got no acknowledgement, or has no route.
-    Timeout,
-    /// A refusal, a reset, a failed handshake, or an invalid response.
-    Rejection,
-    /// A block has failed verification, and the source has been asked to check its copy.
-    FailedProof,
-    /// This process lacks a resource, such as a descriptor or an address.
-    Local,
-}
-
 impl Worker {
     /// The handshake with `address` has completed, or part of a response has arrived.
     pub fn handle_activity(&mut self, now: Duration, address: SocketAddr) {
@@ -46,12 +33,7 @@ impl Worker {
     }
 
     /// The connection to `address` has ended. Its work goes back to the leader.
-    pub fn handle_source_failure(&mut self, address: SocketAddr, error: PathError) {
-        if error == PathError::Local {
-            // The requests of one process would otherwise wait for each other's descriptors.
-            self.actions
-                .extend(self.sources.take_unused().map(Action::Disconnect));
-        }
+    pub fn handle_source_failure(&mut self, address: SocketAddr) {
         if (self.sources.get_mut(address)).is_some_and(|source| !source.is_idle()) {
             self.release_source(address);
             self.drop_pulls(address);

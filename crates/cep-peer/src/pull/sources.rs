@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::source_choice::Source;
-use cep_core::worker::{PathError, PlannedPull};
+use cep_core::worker::PlannedPull;
 use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{BlockRequest, Pull};
 use tokio::time::timeout;
@@ -117,8 +117,7 @@ impl Handler for SourceHandler {
                 receiver.update(|worker, now| worker.handle_probe_reply(now, address));
             }
             Event::Response(response) => self.accept_response(response),
-            Event::Failed { is_local: true } => self.fail_source(PathError::Local, async {}),
-            Event::Failed { is_local: false } => self.fail_source(PathError::Rejection, async {}),
+            Event::Failed { .. } => self.fail_source(async {}),
             Event::Busy { .. } | Event::Referred(_) | Event::Absences(_) => {
                 unreachable!("the pool passes on only answers that fit their requests")
             }
@@ -139,7 +138,7 @@ impl SourceHandler {
             if let Some(block) = receiver.store_response(source, response) {
                 let check =
                     (receiver.pool).report_failed_proof(source, receiver.version, peer, block);
-                self.fail_source(PathError::FailedProof, async {
+                self.fail_source(async {
                     let _ = timeout(CHECK_WAIT, check).await;
                 });
             }
@@ -147,7 +146,7 @@ impl SourceHandler {
     }
 
     /// Ends all pulls of the address after `delay`, and after the delivery of each accepted response.
-    fn fail_source(&self, error: PathError, delay: impl Future<Output = ()> + Send + 'static) {
+    fn fail_source(&self, delay: impl Future<Output = ()> + Send + 'static) {
         if !self.responses.close() {
             return;
         }
@@ -162,7 +161,7 @@ impl SourceHandler {
                 if current.is_some_and(|source| TaskTracker::ptr_eq(&source.responses, &responses))
                 {
                     state.sources.remove(&address);
-                    state.worker.handle_source_failure(address, error);
+                    state.worker.handle_source_failure(address);
                 }
             });
         });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::monitor::HolderMonitor;
-use cep_core::worker::{Action, ClaimedBlock, Delivery, PathError, PlannedPull, Worker};
+use cep_core::worker::{Action, ClaimedBlock, Delivery, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RecordCursor, RequestLayout, Selection};
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::pull::BlockOutcome;
@@ -262,12 +262,7 @@ impl World {
     }
 
     /// Does nothing unless `connection` leads to a source of `process`.
-    pub fn handle_source_closure(
-        &mut self,
-        process: ProcessId,
-        connection: ConnectionId,
-        error: PathError,
-    ) {
+    pub fn handle_source_closure(&mut self, process: ProcessId, connection: ConnectionId) {
         if let Some(address) = self.find_source(process, connection) {
             let (now, receiver) = (self.network.now, self.get_receiver(process));
             if receiver.get_source(address).is_pending() {
@@ -276,7 +271,7 @@ impl World {
             self.disconnect_source(process, address);
             self.get_receiver(process)
                 .worker
-                .handle_source_failure(address, error);
+                .handle_source_failure(address);
             self.step_receiver(process);
         }
     }
@@ -317,7 +312,7 @@ impl World {
                 }
                 self.increment(Counter::FailedProofs);
                 self.send_to_source(process, address, ToSource::Check(corrupt));
-                return self.handle_source_closure(process, connection, PathError::FailedProof);
+                return self.handle_source_closure(process, connection);
             }
             FromSource::Blocks { delivery, corrupt } => {
                 if is_from_holder {

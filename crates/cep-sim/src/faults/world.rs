@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cep_core::worker::PathError;
 use cep_messages::session::FromScheduler;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -227,17 +226,13 @@ impl World {
             (Message::FromSource(response), _) => {
                 self.handle_source_response(process, connection, response);
             }
-            (message @ (Message::Closed | Message::TimedOut), _) => {
-                let error = match message {
-                    Message::TimedOut => PathError::Timeout,
-                    _ => PathError::Rejection,
-                };
+            (Message::Closed | Message::TimedOut, _) => {
                 self.end_liveness_connection(process, connection, None);
                 self.hosts[self.network.get_host(process)]
                     .send_queue
                     .retain(|queued| queued.connection != connection);
                 self.handle_session_closure(process, connection);
-                self.handle_source_closure(process, connection, error);
+                self.handle_source_closure(process, connection);
             }
             (message, None) => {
                 unreachable!("a peer has received {message:?}")

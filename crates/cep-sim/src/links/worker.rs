@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::monitor::{HolderMonitor, MonitorAction};
-use cep_core::worker::{Action, Completion, Delivery, PathError, PlannedPull, Worker};
+use cep_core::worker::{Action, Completion, Delivery, PlannedPull, Worker};
 use cep_layout::{LEAF_BYTES, NodeId, RequestLayout, Selection};
 use cep_messages::liveness::LivenessReply;
 use cep_messages::pull::{BlockRequest, Pull};
@@ -199,9 +199,7 @@ impl Simulation<'_> {
             Response::ProbeReply => receiver.worker.handle_probe_reply(now, address),
             Response::Reset => {
                 receiver.connections.remove(&address);
-                receiver
-                    .worker
-                    .handle_source_failure(address, PathError::Rejection);
+                receiver.worker.handle_source_failure(address);
             }
             Response::Blocks { pull, .. } if !receiver.worker.accept_response(pull.id) => {}
             Response::Blocks {

@@ -300,7 +300,7 @@ fn report_ends_when_a_paused_holder_resumes_after_a_failed_pull() {
         scenario.set_fault(1, Fault::Paused);
         scenario.assign(1, SECOND_CELLS, &[1]);
         scenario.run(Duration::from_secs(5), &serve_all);
-        scenario.fail_connection(get_source(1).address, PathError::Rejection);
+        scenario.fail_connection(get_source(1).address);
         scenario.wait_for_report(&serve_all);
         scenario.set_fault(1, None);
         scenario.resume_requests();
@@ -331,5 +331,23 @@ fn stream_with_a_blocked_consumer_reports_a_partition() {
         scenario.set_fault(1, Fault::Partitioned);
         scenario.run(Duration::from_secs(29), &serve_all);
         assert_eq!(scenario.worker.list_unavailable().len(), 2);
+    }
+}
+
+#[test]
+fn new_node_at_the_address_of_a_holder_is_used_without_a_leader() {
+    for has_bytes in [true, false] {
+        let mut scenario = Scenario::new();
+        (scenario.lost_cells, scenario.has_replica) = (None, false);
+        let taken_address = (NodeId(1), get_source(2).address);
+        scenario.worker.set_holders(&[], [taken_address]);
+        if has_bytes {
+            scenario.run(Duration::from_secs(12), &serve_all);
+            scenario.assert_complete();
+        } else {
+            scenario.wait_for_report(&lack_second_segment);
+            assert_second_segment_reported(&scenario, UnavailableReason::Missing);
+            assert_eq!(scenario.worker.list_unavailable()[0].holders, [NodeId(1)]);
+        }
     }
 }

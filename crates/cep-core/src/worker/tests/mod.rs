@@ -83,24 +83,6 @@ fn slow_sources_complete_a_request_that_alternates_between_them() {
 }
 
 #[test]
-fn lack_of_descriptors_closes_only_unused_connections() {
-    let is_disconnect = |action: &Action| matches!(action, Action::Disconnect(_));
-    for (delay_s, expected_count) in [(0, 1), (60, 0)] {
-        let mut scenario = Scenario::new();
-        scenario.set_fault(2, Fault::Slow(Duration::from_secs(delay_s)));
-        scenario.assign(1, 0..1, &[2]);
-        scenario.run(Duration::from_secs(1), &serve_all);
-        assert_eq!(scenario.count_actions(is_disconnect), 0);
-
-        let address = "127.0.0.1:9".parse().unwrap();
-        (scenario.worker).handle_source_failure(address, PathError::Local);
-        scenario.run(Duration::from_secs(1), &serve_all);
-
-        assert_eq!(scenario.count_actions(is_disconnect), expected_count);
-    }
-}
-
-#[test]
 fn child_waits_only_for_an_assignment_of_lower_rank() {
     let mut scenario = Scenario::new();
     let get_state = |scenario: &Scenario, order, leaves: std::ops::Range<u64>| {

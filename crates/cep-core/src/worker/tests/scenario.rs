@@ -95,7 +95,7 @@ enum Request {
 /// The result of a request.
 enum Exchange {
     Answer(Request),
-    Error(Request, PathError),
+    Error(Request),
     /// Of this holder, and whether it is that of a ping.
     PathTimeout(Option<NodeId>, bool),
 }
@@ -387,10 +387,7 @@ impl Scenario {
             _ => self.connections.entry(address).or_default(),
         };
         let (delay, exchange) = match self.faults.get(&(address.port() - 1000)) {
-            Some(Fault::Dead) => (
-                Duration::ZERO,
-                Exchange::Error(request, PathError::Rejection),
-            ),
+            Some(Fault::Dead) => (Duration::ZERO, Exchange::Error(request)),
             _ if connection.is_stuck => return,
             Some(Fault::Paused | Fault::PausedForwarder) => {
                 return self.paused_requests.push((address, request));
@@ -411,13 +408,8 @@ impl Scenario {
                 node.inspect(|&node| self.monitor.handle_reply(self.now, node, reply));
                 return;
             }
-            Some(Fault::Full) if !is_ping => (
-                Duration::ZERO,
-                Exchange::Error(request, PathError::Rejection),
-            ),
-            Some(Fault::NoLocalAddress) => {
-                (Duration::ZERO, Exchange::Error(request, PathError::Local))
-            }
+            Some(Fault::Full) if !is_ping => (Duration::ZERO, Exchange::Error(request)),
+            Some(Fault::NoLocalAddress) => (Duration::ZERO, Exchange::Error(request)),
             Some(Fault::BlockedDisk) => (
                 self.start_blocked_reads(address, &segments),
                 Exchange::Answer(request),
@@ -464,9 +456,7 @@ impl Scenario {
                 Exchange::Answer(Request::Pull(pull)) if pull.node.is_none_or(is_node) => {
                     self.answer_pull(&pull, read);
                 }
-                Exchange::Answer(Request::Pull(_)) => {
-                    self.fail_connection(address, PathError::Rejection)
-                }
+                Exchange::Answer(Request::Pull(_)) => self.fail_connection(address),
                 Exchange::Answer(Request::Monitor(MonitorAction::Test(test)))
                     if is_node(test.node) =>
                 {
@@ -493,27 +483,27 @@ impl Scenario {
                     (self.monitor).handle_absences(now, node, version, requested_at, absences);
                 }
                 Exchange::Answer(Request::Monitor(action))
-                | Exchange::Error(Request::Monitor(action), _) => match action {
+                | Exchange::Error(Request::Monitor(action)) => match action {
                     MonitorAction::ListAbsences { node, .. }
                     | MonitorAction::Test(TestPull { node, .. }) => {
                         self.monitor.handle_error(now, node)
                     }
                     _ => unreachable!("{action:?} needs no connection"),
                 },
-                Exchange::Error(Request::Ping(node, sent_at), _) => {
+                Exchange::Error(Request::Ping(node, sent_at)) => {
                     self.monitor.handle_ping_result(now, node, sent_at, None)
                 }
-                Exchange::Error(_, error) => self.fail_connection(address, error),
+                Exchange::Error(_) => self.fail_connection(address),
             }
         }
     }
 
-    pub fn fail_connection(&mut self, address: SocketAddr, error: PathError) {
+    pub fn fail_connection(&mut self, address: SocketAddr) {
         let pulls = self.connections.remove(&address).unwrap_or_default().pulls;
         for node in pulls.values().filter_map(|&(node, _)| node) {
             self.monitor.handle_error(self.now, node);
         }
-        self.worker.handle_source_failure(address, error);
+        self.worker.handle_source_failure(address);
     }
 
     fn list_absences(&self, address: SocketAddr, behavior: Behavior) -> Absences {
@@ -616,8 +606,7 @@ impl Scenario {
                 .is_some_and(|old| old.is_stuck)
         {
             self.connections.remove(&address);
-            self.worker
-                .handle_source_failure(address, PathError::Timeout);
+            self.worker.handle_source_failure(address);
         }
         self.record_unshared_reply(node, address, Some(self.now));
     }
