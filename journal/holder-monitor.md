@@ -23,7 +23,7 @@ The monitor has no timer. Watches ask it for evidence, and it limits the rate pe
 nothing, and 128 readers of one holder cause one ping. A test is described by the monitor and verified by the pool, so the
 worker has no code for it. The worker takes the monitor's lock once per 400 ms.
 
-`cep-core/src/monitor` has 871 lines without tests and the adapter for plain block lists, and 9 durations, of which one is
+`cep-core/src/monitor` has 895 lines without tests and the adapter for plain block lists, and 9 durations, of which one is
 a sum. The leader's part adds 122 lines, and the clock with its one duration 41.
 
 ## Where the design was wrong
@@ -39,6 +39,7 @@ The design was only reasoned. The worker's scenarios, the simulator and the faul
 | Workers list all heard nodes in each query | Only those that a replica calls late, and at once if the lease there is 12 s old | Healthy clusters then send none and take no write lock. With the regular interval of 3 s, a byte at 19 s came too late |
 | After 6 s without an acknowledgement, the other holders get a ping, which starts their 20 s | 5 s, and their time counts from the unacknowledged segment | An idle stream pings every 8 s, so the report came after 33 s |
 | Only a path timeout reveals a partition | A connection that is evicted with an unanswered pull causes a ping too | With 300 holders and 64 connections, each was closed after 2.8 s. The report grew by 64 holders at a time, and was incomplete after 37 s. Now it is complete after 24 s |
+| A partition counts from the first pull | A worker without any assignment pings up to 8 holders after 5 s, like one that relays serve | The leader gave 96 workers their first assignment of a silent holder in turns, the last after 9.9 s, which then reported after 30.1 s |
 | Blocked files need no worker | The other holders of a blocked range are tested | Holders do not know of each other, so 16 replicas on one file system would block one after another |
 | A pull names its node, which removes the aliases | A node that answers a ping at a holder's address counts as a holder of its ranges, once its list is loaded. It confirms nothing | The chaos checker found a holder that had published its files again under a new ID, just before all schedulers failed. A stream reported the bytes that it served |
 | The list replaces all negative replies | Final replies complete a list that is truncated | A list ends after 262,144 runs |

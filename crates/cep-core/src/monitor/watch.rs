@@ -59,7 +59,7 @@ pub struct Verdict {
     pub cut_off_nodes: Vec<NodeId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct WatchedHolder {
     address: Option<SocketAddr>,
     positions: RangeSet,
@@ -203,12 +203,8 @@ impl AvailabilityWatch {
             let queued = queued_nodes.get(&node).copied();
             let mut cut_off_times = holder.cut_off_at.into_iter().chain(stalled_at);
             holder.cut_off_at = cut_off_times.find(|&time| state.heard_at < Some(time));
-            if let Some((_, id)) = state
-                .successor
-                .filter(|&(time, _)| Some(time) >= self.first_update_at)
-            {
-                successors.push((id, node));
-            }
+            let is_new = |&(found_at, _): &_| Some(found_at) >= self.first_update_at;
+            successors.extend(state.successor.filter(is_new).map(|(_, id)| (id, node)));
             let list = state.lists.get(&self.version);
             let is_silent = state.is_overdue(time)
                 || holder.is_presumed && list.is_none_or(|list| list.valid_at.is_none())
@@ -236,13 +232,8 @@ impl AvailabilityWatch {
         let lost = scope.lost_by_leader.map(|lost| lost.intersect(missing));
         self.request_evidence(now, monitor, leaves, missing, lost.unwrap_or_default());
         for (id, node) in successors {
-            let former = &self.holders[&node];
-            let successor = WatchedHolder {
-                address: former.address,
-                positions: former.positions.clone(),
-                is_presumed: true,
-                ..Default::default()
-            };
+            let mut successor = self.holders[&node].clone();
+            successor.is_presumed = true;
             self.holders.entry(id).or_insert(successor);
         }
     }

@@ -51,7 +51,7 @@ use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
 pub use stream::MIN_WINDOW_BYTES;
 use stream::Stream;
-use supervision::RELAYED_PING_DELAY;
+use supervision::FIRST_PING_DELAY;
 use unavailable::Report;
 pub use unavailable::{ReportState, UnavailableExtent};
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
@@ -122,9 +122,9 @@ pub struct Worker {
     direct_until: BTreeMap<NodeId, Duration>,
     /// Makes different workers prefer different holders.
     seed: u64,
-    /// Whether a relay has answered a pull, and when the pings that this causes are due.
+    /// Whether a relay has answered a pull, and when the pings of unused holders are due.
     has_relay: bool,
-    relayed_ping_at: Option<Duration>,
+    first_ping_at: Option<Duration>,
     /// The last holder that has owed a response when its connection made room for another.
     evicted_holder: Option<(NodeId, SocketAddr)>,
     /// The earliest time of the next ping of that holder, or by an idle stream.
@@ -179,7 +179,7 @@ impl Worker {
             direct_until: BTreeMap::new(),
             seed,
             has_relay: false,
-            relayed_ping_at: Some(started_at + RELAYED_PING_DELAY),
+            first_ping_at: Some(started_at + FIRST_PING_DELAY),
             evicted_holder: None,
             next_ping_at: now,
             started_at,

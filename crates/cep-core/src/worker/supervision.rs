@@ -13,9 +13,9 @@ use crate::running_clock::PAUSE_THRESHOLD;
 
 /// The limit of one sample of the timer's delay.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
-/// The time after which a worker that relays serve pings some of its holders, and their number.
-pub(super) const RELAYED_PING_DELAY: Duration = Duration::from_secs(5);
-const MAX_RELAYED_PING_COUNT: usize = 8;
+/// The time after which a worker that has not used its holders pings some of its holders, and their number.
+pub(super) const FIRST_PING_DELAY: Duration = Duration::from_secs(5);
+const MAX_FIRST_PING_COUNT: usize = 8;
 
 impl Worker {
     /// The handshake with `address` has completed, or part of a response has arrived.
@@ -120,8 +120,8 @@ impl Worker {
         self.may_pull |= !self.assignments.is_empty();
     }
 
-    /// A worker that sends its holders no pull would not notice a partition. One that relays serve
-    /// pings some of them once, and a stream that waits for its consumer pings the next periodically.
+    /// A worker that sends its holders no pull would not notice a partition. One that relays serve,
+    /// or that has no assignment yet, pings some once. A stream that waits for its consumer pings the next.
     /// A ping also stands in for the connections that are closed before their path could time out.
     fn ping_unused_holders(
         &mut self,
@@ -130,10 +130,11 @@ impl Worker {
         missing: &RangeSet,
     ) {
         let mut pinged = Vec::new();
-        if self.has_relay && self.relayed_ping_at.take_if(|time| now >= *time).is_some() {
+        let is_unused = self.has_relay || self.pull_count == 0;
+        if is_unused && self.first_ping_at.take_if(|time| now >= *time).is_some() {
             pinged.extend(self.watch.iter_sources(missing));
             pinged.sort_by_key(|(node, ..)| node.0 ^ self.seed);
-            pinged.truncate(MAX_RELAYED_PING_COUNT);
+            pinged.truncate(MAX_FIRST_PING_COUNT);
         }
         let is_idle = self.pulls.is_empty() && self.has_readable_bytes();
         let mut pinged =

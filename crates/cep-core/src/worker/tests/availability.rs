@@ -204,17 +204,17 @@ fn failures_do_not_raise_the_probe_rate() {
         let mut scenario = Scenario::new();
         scenario.set_fault(1, fault);
         scenario.run(Duration::from_secs(58), &serve_all);
-        assert!((9..=10).contains(&count_pings(&scenario)), "{fault:?}");
+        assert!((11..=12).contains(&count_pings(&scenario)), "{fault:?}");
     }
 }
 
 #[test]
-fn queued_worker_stalls_without_traffic_to_its_holders() {
+fn unassigned_worker_stalls_after_one_ping_of_each_holder() {
     let mut scenario = Scenario::new();
     scenario.run(Duration::from_secs(60), &|source, _| {
         panic!("source {source} got a pull")
     });
-    assert_eq!(count_pings(&scenario), 0);
+    assert_eq!(count_pings(&scenario), 2);
     let expected = Stall {
         reason: StallReason::Queued,
         nodes: vec![NodeId(0), NodeId(1)],
@@ -453,4 +453,12 @@ fn tests_of_silent_replicas_do_not_delay_one_that_returns() {
         scenario.run(Duration::from_secs(20), &serve_all);
         scenario.assert_complete();
     }
+}
+
+#[test]
+fn unassigned_worker_reports_a_partition() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Partitioned);
+    scenario.wait_for_report(&serve_all);
+    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
 }
