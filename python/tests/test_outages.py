@@ -190,7 +190,7 @@ def test_unconfirmed_loss_raises_retry_error_with_its_ranges(
 
 
 def test_direct_read_without_a_leader_lists_its_ranges(
-    own_cluster: LocalCluster, content: bytes
+    own_cluster: LocalCluster, content: bytes, caplog: pytest.LogCaptureFixture
 ) -> None:
     client, url = own_cluster.client, f"{own_cluster.publish_thirds('a', content)}/a"
     assert client.read(url) == content
@@ -199,6 +199,8 @@ def test_direct_read_without_a_leader_lists_its_ranges(
     with pytest.raises(cep.RetryError) as raised:
         client.read(url, 999_990, 1_000_010)
     assert raised.value.ranges == [("a", 1_000_000, 10, "unreachable")]
+    reports = [(r.ranges, r.confirmed) for r in caplog.records if hasattr(r, "ranges")]
+    assert reports == [(raised.value.ranges, False)]
 
 
 def test_removal_ends_cached_metadata(cluster: LocalCluster, filesystem: cep.CepFileSystem) -> None:

@@ -71,15 +71,15 @@ impl ClientState {
         if let Some(fetch) = fetch.flatten() {
             let byte_count = take_received(fetch, &mut pending, results);
             for read in &pending {
-                self.add_unanswered_ranges(version, read, &mut results[read.index]);
+                self.report_unanswered_ranges(version, read, &mut results[read.index]);
             }
             sleep(self.reserve_download(byte_count)).await;
         }
         Ok(())
     }
 
-    /// Adds the ranges of `read` to a `result` that has none, because no leader took its request.
-    fn add_unanswered_ranges(
+    /// Reports the ranges of `read` if its `result` has none, because no leader took its request.
+    fn report_unanswered_ranges(
         &self,
         version: &VersionName,
         read: &PendingRead,
@@ -90,14 +90,16 @@ impl ClientState {
             && error.details.is_none()
             && let Some(ranges) = self.find_unanswered_ranges(read)
         {
-            *result = Err(ClientError::retry(LossReport {
+            let report = LossReport {
                 message: format!(
                     "{}; the loss is unconfirmed: {error}",
                     ranges.describe(version)
                 ),
                 ranges,
                 is_confirmed: false,
-            }));
+            };
+            tracing::warn!(message = &report as &dyn std::error::Error);
+            *result = Err(ClientError::retry(report));
         }
     }
 
