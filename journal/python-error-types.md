@@ -8,7 +8,7 @@ library was in `sys.modules`. `except CepError` then stopped working after an un
 | `CepError` is never an `OSError` | Safest, but breaks the documented `except OSError` for everybody |
 | Convert only if a frame of zarr 2 is on the stack | Fails for references and asynchronous caches, which read on another thread |
 | Raise a subclass with or without `OSError`, by `sys.modules` | `except OSError` would still depend on an import |
-| Choose the base class once, by the installed zarr | Chosen. It removes the conversion from 10 call sites |
+| Choose the base class once, by the installed zarr | Chosen at first, since it removed the conversion from 10 call sites. The review added the third option to it: see `review-python.md` |
 
 The choice uses `find_spec`, so the `cep` command imports neither zarr nor `importlib.metadata`. It misses a zarr 2 that is added
 to `sys.path` after `import cep`.

@@ -11,6 +11,7 @@ from fsspec.spec import AbstractBufferedFile, make_instance
 
 from cep._xarray_patches import defer_open_errors
 from cep.client import read_with_block, try_read
+from cep.errors import prevent_zarr_2_fill_values
 
 _MAX_READ_AHEAD_BLOCK_COUNT = 16
 
@@ -160,10 +161,11 @@ class CepFile(AbstractBufferedFile):
         end = self.size if length is None or length < 0 else min(start + int(length), self.size)
         if start >= end:
             return b""
-        if isinstance(self.cache, MMapCache):
-            content = _read_mapped_range(self.cache, start, end)
-        else:
-            content = self.cache._fetch(start, end)
+        with prevent_zarr_2_fill_values():
+            if isinstance(self.cache, MMapCache):
+                content = _read_mapped_range(self.cache, start, end)
+            else:
+                content = self.cache._fetch(start, end)
         self.loc = start + len(content)
         return content
 

@@ -4,10 +4,13 @@ Zarr replaces a chunk with fill values when reading it raises `FileNotFoundError
 `IsADirectoryError`. Only the two errors about a path of a sealed version derive from those.
 """
 
-from collections.abc import Iterable, Sequence
+import functools
+import sys
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from importlib.util import find_spec
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from cep._ranges import LazyRanges
 from cep._ranges import UnavailableRange as UnavailableRange
@@ -30,8 +33,28 @@ else:
 class CepError(_BaseError):
     """The base class of all errors that the cluster or the client reports.
 
-    It is an `OSError`, or a `RuntimeError` in an environment that has zarr-python 2.
+    Each instance is an `OSError`, except those of `prevent_zarr_2_fill_values`.
     """
+
+    if _BaseError is not OSError:
+
+        def __new__(cls, *arguments: object, **_: object) -> "CepError":
+            error_type: type = cls
+            error: CepError = OSError.__new__(_add_os_error_base(error_type), *arguments[:1])
+            return error
+
+
+@functools.cache
+def _add_os_error_base(error_type: type) -> Any:  # noqa: ANN401
+    """Returns `error_type` if it derives from `OSError`, and otherwise a subclass that does."""
+
+    def reduce_error(error: CepError) -> tuple[Any, ...]:
+        return error_type, error.args, vars(error)
+
+    if issubclass(error_type, OSError):
+        return error_type
+    members = {"__module__": error_type.__module__, "__reduce__": reduce_error}
+    return type(error_type.__name__, (error_type, OSError), members)
 
 
 class InvalidRequestError(CepError, ValueError):
@@ -78,3 +101,23 @@ class RetryError(_RangeError):
 
 class UnavailableError(_RangeError):
     """The bytes in `ranges` exist, but each holder has an expired lease, or says it lacks them."""
+
+
+@contextmanager
+def prevent_zarr_2_fill_values() -> Iterator[None]:
+    """Raises a failure as a `RuntimeError` that is no `OSError`, if zarr-python 2 is loaded.
+
+    It keeps its class and attributes, unless that library was installed after `import cep`.
+    """
+    try:
+        yield
+    except (PathNotFoundError, PathIsDirectoryError):
+        raise
+    except CepError as error:
+        if not getattr(sys.modules.get("zarr"), "__version__", "").startswith("2."):
+            raise
+        types = (item for item in type(error).__mro__ if not issubclass(item, OSError))
+        error_type = next((item for item in types if issubclass(item, CepError)), RuntimeError)
+        replacement = RuntimeError.__new__(error_type, *error.args)
+        vars(replacement).update(vars(error))
+        raise replacement from error

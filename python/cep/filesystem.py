@@ -40,6 +40,7 @@ from cep.errors import (
     PathIsDirectoryError,
     PathNotFoundError,
     VersionRemovedError,
+    prevent_zarr_2_fill_values,
 )
 
 # `get` passes files up to this size through memory, and streams larger ones to the disk.
@@ -154,7 +155,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
 
     def ukey(self, path: str) -> str:
         """Returns the key by which fsspec's caches tell whether `path` has changed."""
-        return self.client.binding.get_content_key(*split_url(path)).wait()
+        with prevent_zarr_2_fill_values():
+            return self.client.binding.get_content_key(*split_url(path)).wait()
 
     async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         version, name = split_url(path)
@@ -223,7 +225,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> bytes:
         version, name = split_url(path)
         reads = [build_slice_read(name, start, end)]
-        results = await run_operation(self.client.binding.read_all(version, reads, False))
+        with prevent_zarr_2_fill_values():
+            results = await run_operation(self.client.binding.read_all(version, reads, False))
         content: bytes = results[0]
         return content
 
@@ -231,7 +234,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         self, path: str, start: int | None = None, end: int | None = None, **options: Any
     ) -> bytes:
         """Returns `content[start:end]` of `path`, without using the event loop."""
-        return self.client.read(path, start, end)
+        with prevent_zarr_2_fill_values():
+            return self.client.read(path, start, end)
 
     async def _cat(
         self,
@@ -285,7 +289,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     async def _get_file(
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **options: Any
     ) -> None:
-        info = await self._stat_path_async(rpath)
+        with prevent_zarr_2_fill_values():
+            info = await self._stat_path_async(rpath)
         if info["type"] == "directory":
             os.makedirs(lpath, exist_ok=True)
             return
@@ -301,7 +306,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             content = await self._cat_file(rpath)
             await asyncio.to_thread(Path(lpath).write_bytes, content)
         else:
-            await self._download_file(rpath, Path(lpath).resolve())
+            with prevent_zarr_2_fill_values():
+                await self._download_file(rpath, Path(lpath).resolve())
         callback.absolute_update(info["size"])
 
     async def _download_file(self, url: str, output: Path) -> None:
@@ -331,7 +337,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             _refuse_write(path)
         if (cache_type, options.get("block_size")) == _XARRAY_DEFAULT_CACHE:
             cache_type, options["block_size"] = SmallReadCache.name, None
-        info = self._stat_path(path)
+        with prevent_zarr_2_fill_values():
+            info = self._stat_path(path)
         if info["type"] == "directory":
             raise PathIsDirectoryError(f"{path!r} is a directory")
         return CepFile(self, path, cache_type=cache_type, size=info["size"], **options)
@@ -363,14 +370,15 @@ def _report_version_as_path(client: Client, path: str) -> Iterator[None]:
     fsspec's caches ask whether a file exists before they read it, so a path within a removed
     version is not absent.
     """
-    # An unpickled client may lack a configuration, which says nothing about the version.
-    _ = client.binding
-    try:
-        yield
-    except InvalidRequestError as error:
-        if isinstance(error, VersionRemovedError) and split_url(path)[1]:
-            raise
-        raise PathNotFoundError(str(error)) from None
+    with prevent_zarr_2_fill_values():
+        # An unpickled client may lack a configuration, which says nothing about the version.
+        _ = client.binding
+        try:
+            yield
+        except InvalidRequestError as error:
+            if isinstance(error, VersionRemovedError) and split_url(path)[1]:
+                raise
+            raise PathNotFoundError(str(error)) from None
 
 
 def _supports_locks(directory: str) -> bool:

@@ -163,6 +163,27 @@ def test_netcdf(version: str, reader: str, error_type: type[Exception]) -> None:
     check_each_failure(read_file, error_type)
 
 
+@pytest.mark.parametrize("error_type", ERROR_TYPES)
+@pytest.mark.parametrize("layer", [layer for layer in LAYERS if layer != "reference"])
+def test_listings(version: str, layer: str, error_type: type[Exception]) -> None:
+    """References are left out, since they list their own keys."""
+
+    def list_paths() -> object:
+        url, options = build_url(layer, version)
+        filesystem, root = fsspec.url_to_fs(url, **options)
+        return (
+            filesystem.glob(f"{root}/*/0"),
+            filesystem.glob(f"{root}/v/0"),
+            filesystem.find(root, withdirs=True),
+            filesystem.expand_path(f"{root}/v", recursive=True),
+            [(path, sorted(files)) for path, _, files in filesystem.walk(root)],
+            (filesystem.isdir(f"{root}/v"), filesystem.lexists(f"{root}/v/0")),
+            filesystem.cat(f"{root}/v/*"),
+        )
+
+    check_each_failure(list_paths, error_type)
+
+
 def test_failure_during_unpickling_is_raised_by_the_read(version: str) -> None:
     with xr.open_dataset(f"cep://{version}/a.nc", engine="h5netcdf", cache=False) as dataset:
         pickled = pickle.dumps(dataset.v)
@@ -174,26 +195,37 @@ def test_failure_during_unpickling_is_raised_by_the_read(version: str) -> None:
         xr.testing.assert_equal(copy, ORIGINAL.v)
 
 
-def test_exception_types_do_not_depend_on_imports(cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_installed_late", [False, True])
+def test_only_the_filesystem_under_zarr_2_raises_no_os_error(
+    cluster: LocalCluster, tmp_path: Path, is_installed_late: bool
+) -> None:
     """The package `zarr` here has the layout of version 2."""
     (tmp_path / "zarr").mkdir()
     (tmp_path / "zarr" / "__init__.py").write_text("__version__ = '2.18.7'")
     (tmp_path / "zarr" / "storage.py").touch()
-    program = """
+    program = f"""
+import pickle, sys
+if {is_installed_late}:
+    sys.modules["zarr"] = None
 import cep
+sys.modules.pop("zarr", None)
 for module in ("sys", "zarr"):
     __import__(module)
-    try:
-        cep.CepFileSystem().cat_file("absent@v1/a")
-    except cep.VersionNotFoundError as error:
-        print(isinstance(error, OSError), isinstance(error, RuntimeError))
+    for read in (cep.Client().read, cep.CepFileSystem().cat_file):
+        try:
+            read("absent@v1/a")
+        except Exception as error:
+            assert "absent@v1" in str(error) == str(pickle.loads(pickle.dumps(error)))
+            assert isinstance(error, OSError | RuntimeError)
+            print(isinstance(error, OSError), isinstance(error, cep.VersionNotFoundError))
 """
     output = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, text=True)
-    assert output == "False True\n" * 2
+    assert output.splitlines() == ["True True"] * 3 + [f"False {not is_installed_late}"]
 
 
 @pytest.mark.parametrize("error_type", [cep.RetryError, cep.UnavailableError])
 def test_ranges_survive_pickling(error_type: type[cep.RetryError]) -> None:
     ranges = [("a", 1, 2, "unreachable")]
     error = pickle.loads(pickle.dumps(error_type("message", ranges)))
-    assert (type(error), str(error), error.ranges) == (error_type, "message", ranges)
+    assert isinstance(error, error_type) and isinstance(error, OSError)
+    assert (str(error), error.ranges) == ("message", ranges)

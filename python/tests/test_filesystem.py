@@ -9,6 +9,7 @@ import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import fsspec
 import pytest
@@ -67,12 +68,15 @@ def test_cat_ranges_reports_each_error_at_its_index(
     paths = [f"{tree}/d/b.nc", f"{tree}/absent", url, "absent@v1/a", f"{tree}/d"]
     results = filesystem.cat_ranges(paths, 0, 4)
     assert (results[0], results[2]) == (b"d/b.", content[:4])
-    error_types = [type(results[index]) for index in (1, 3, 4)]
-    assert error_types == [
-        cep.PathNotFoundError,
-        cep.VersionNotFoundError,
-        cep.PathIsDirectoryError,
-    ]
+    error_types = {
+        1: cep.PathNotFoundError,
+        3: cep.VersionNotFoundError,
+        4: cep.PathIsDirectoryError,
+    }
+    for index, error_type in error_types.items():
+        # Beside zarr-python 2, an error has a subclass of the same name that is an `OSError`.
+        assert isinstance(results[index], error_type)
+        assert type(results[index]).__name__ == error_type.__name__
     with pytest.raises(FileNotFoundError):
         filesystem.cat_ranges(paths[:3], 0, 4, on_error="raise")
 
@@ -268,3 +272,31 @@ def test_is_read_only(filesystem: cep.CepFileSystem, url: str) -> None:
         with pytest.raises(OSError, match="read-only") as raised:
             modify()
         assert raised.value.errno == errno.EROFS
+
+
+def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("zarr.__version__", "2.18.7")
+    version, filesystem = cluster.publish_files({"chunk": b"1"}), cluster.create_filesystem()
+    for wrapper in (
+        filesystem,
+        *(
+            fsspec.filesystem(name, fs=filesystem)
+            for name in ("simplecache", "filecache", "blockcache")
+        ),
+    ):
+        assert wrapper.get_mapper(version).getitems(["absent", "chunk"], "omit") == {"chunk": b"1"}
+        with pytest.raises(RuntimeError, match="absent@v1"):
+            wrapper.get_mapper("absent@v1").getitems(["chunk"], "omit")
+        with pytest.raises(RuntimeError, match="absent@v1"):
+            raise wrapper.get_mapper("absent@v1").getitems(["chunk"], "return")["chunk"]
+
+    file = cluster.create_filesystem().open(f"{version}/chunk")
+    monkeypatch.setattr(file.cache, "try_fetch", Mock(side_effect=cep.RetryError("no leader")))
+    with pytest.raises(RuntimeError, match="no leader"):
+        file.read()
+    run_command("rm", version)
+    for name in ("cat_file", "exists", "info", "ls", "open"):
+        with pytest.raises(RuntimeError, match="was removed"):
+            getattr(cluster.create_filesystem(), name)(f"{version}/chunk")
