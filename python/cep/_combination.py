@@ -11,7 +11,7 @@ import numpy as np
 import xarray as xr
 from xarray.core import indexing
 
-from cep._concatenation import File, Placement, place_files
+from cep._concatenation import SUBDOMAIN_PREFIX, File, Placement, place_files
 from cep._coordinates import DimensionIndexes, find_indexes
 from cep._formats import open_encoded_dataset
 from cep._indexes import Indexes, convert_to_indexer
@@ -32,8 +32,6 @@ _VALUE_ATTRIBUTES = (
     "missing_value",
     "_Unsigned",
 )
-# NEMO and XIOS describe the subdomain of a rank in global attributes, with the x axis first.
-_SUBDOMAIN_PREFIX = "DOMAIN_"
 _SCALAR_DIMENSION = "/scalar"
 
 
@@ -254,7 +252,7 @@ def _combine_files(
     attributes = files[0].dataset.attrs
     sizes: dict[Hashable, int] = {}
     if len(files) > 1 and (sizes := _place_subdomains(files)):
-        attributes = {k: v for k, v in attributes.items() if not k.startswith(_SUBDOMAIN_PREFIX)}
+        attributes = {k: v for k, v in attributes.items() if not k.startswith(SUBDOMAIN_PREFIX)}
     placement_errors = _find_unplaced_subdomains(files, sizes) if is_checked else {}
     variables: dict[Hashable, xr.Variable] = {}
     for dimension in dict.fromkeys(name for file in files for name in file.dataset.sizes):
@@ -338,7 +336,7 @@ def _place_subdomains(files: list[File]) -> dict[Hashable, int]:
     sizes: dict[Hashable, int] = {}
     for file in files:
         fields = [
-            np.ravel(file.dataset.attrs.get(_SUBDOMAIN_PREFIX + name, default)).tolist()
+            np.ravel(file.dataset.attrs.get(SUBDOMAIN_PREFIX + name, default)).tolist()
             for name, default in (
                 ("position_first", []),
                 ("size_local", []),
@@ -367,7 +365,7 @@ def _find_unplaced_subdomains(
     """Returns an error message for each file with an unknown part of a dimension in `sizes`."""
     return {
         (file.url, dimension): f"dimension {dimension!r} of {file.url} has length {length}; "
-        f"expected the global size {size} or its {_SUBDOMAIN_PREFIX}size_local"
+        f"expected the global size {size} or its {SUBDOMAIN_PREFIX}size_local"
         for file in files
         for dimension, size in sizes.items()
         if (length := file.dataset.sizes.get(dimension, size)) != size

@@ -13,6 +13,9 @@ from numpy.typing import NDArray
 from cep._formats import EncodedArray
 from cep.errors import InvalidRequestError
 
+# NEMO and XIOS describe the subdomain of a rank in global attributes, with the x axis first.
+SUBDOMAIN_PREFIX = "DOMAIN_"
+
 
 class Placement(NamedTuple):
     """The index of a file's first element along a dimension, and the indexes that it supplies."""

@@ -69,7 +69,7 @@ def find_indexes(
             add_indexes(coordinate.dims[0], selected_positions)
         else:
             is_selected = np.zeros(coordinate.shape, bool)
-            is_selected.flat[selected_positions] = True
+            is_selected.reshape(-1)[selected_positions] = True
             masks.append(xr.Variable(coordinate.dims, is_selected))
     for mask in _intersect_masks(masks):
         selected = {name: indexes[name] for name in mask.dims if name in indexes}

@@ -1,6 +1,7 @@
 """The values that stand for a missing element, whether or not xarray masks them."""
 
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ DEFAULT_FILL_VALUES = {
     "f4": 9.9692099683868690e36,
     "f8": 9.9692099683868690e36,
 }
+_RANGE_ATTRIBUTES = {"valid_range", "valid_min", "valid_max"}
 
 
 def list_declared_fill_values(
@@ -30,7 +32,8 @@ def list_declared_fill_values(
     return [
         np.asarray(attributes[name])
         for name in attributes.keys() & {"_FillValue", "missing_value"}
-        if not (is_zarr_2 and name == "_FillValue" and attributes[name] == 0)
+        if attributes[name] is not None
+        and not (is_zarr_2 and name == "_FillValue" and attributes[name] == 0)
     ]
 
 
@@ -39,48 +42,71 @@ def find_valid_values(coordinate: xr.DataArray) -> NDArray[np.bool_]:
     values, is_valid = coordinate.values, coordinate.notnull().values
     if values.dtype.kind not in "iuf":
         return is_valid
-    # These attributes remain with `mask_and_scale=False`.
-    for declared in list_declared_fill_values(coordinate.attrs, coordinate.encoding):
-        if declared.dtype.kind in "iuf":
-            is_float = values.dtype.kind == "f"
-            is_valid &= ~np.isin(values, declared.astype(values.dtype) if is_float else declared)
+    encoding, stored = coordinate.encoding, _restore_stored_values(coordinate)
+    is_packed = _get_packing(coordinate) != (1, 0)
+    # xarray masks none with `mask_and_scale=False`, nor one whose type differs from the variable's.
+    declarations = coordinate.attrs if is_packed else encoding | coordinate.attrs
+    for declared in list_declared_fill_values(declarations, encoding):
+        with suppress(ValueError):
+            is_exact = values.dtype.kind != "f" and declared.dtype.kind in "iuf"
+            for fill_value in (declared if is_exact else declared.astype(values.dtype)).flat:
+                is_valid &= values != fill_value
     if values.dtype.kind == "f":
         # Several files may be promoted to one type, and then have no common encoding.
         is_valid &= values != np.float32(DEFAULT_FILL_VALUES["f4"])
-    encoding = coordinate.encoding
     stored_type = np.dtype(encoding.get("dtype", values.dtype))
     default = DEFAULT_FILL_VALUES.get(stored_type.str[1:])
     # A short type may use its whole range, so its default counts only where nothing else can mark
-    # an unwritten element: NetCDF exempts bytes, and CF allows none in a dimension's coordinate.
+    # an unwritten element. NetCDF exempts bytes, and in a sorted index each element is a value.
     has_default = stored_type.itemsize > 2 or (
         stored_type.itemsize == 2
-        and coordinate.dims != (coordinate.name,)
+        and not (coordinate.dims == (coordinate.name,) and is_monotonic(values))
         and "_FillValue" not in encoding.keys() | coordinate.attrs.keys()
     )
-    scale, offset = encoding.get("scale_factor", 1), encoding.get("add_offset", 0)
-    is_packed = scale != 1 or offset != 0
-    stored = (values.astype(float) - offset) / scale if is_packed else values
     if default is not None and has_default:
         if is_packed:
             is_valid &= ~np.isclose(stored, default, rtol=1e-6, atol=0.4)
         else:
             is_valid &= stored != np.asarray(default, stored_type)
-    for outlier in _find_outlier(stored[is_valid], coordinate.attrs):
-        is_valid &= stored != outlier
+    if (is_outlier := find_outlier(coordinate, is_valid, margin=1)) is not None:
+        is_valid &= ~is_outlier
     return is_valid
 
 
-def _find_outlier(stored: NDArray[Any], attributes: Mapping[Any, Any]) -> NDArray[Any]:
-    """Returns the only value that is farther from the valid range than its width, if there is one.
+def find_outlier(
+    coordinate: xr.DataArray, is_valid: NDArray[np.bool_], margin: float
+) -> NDArray[np.bool_] | None:
+    """Returns where the only value is that exceeds the valid range by `margin` times its width.
 
     xarray ignores that range, so many files have a wrong one, such as that of the other convention
-    for longitudes. Other values outside it therefore stay valid.
+    for longitudes. Several values outside it are therefore no fill values.
     """
-    limits = attributes.get(
-        "valid_range", [attributes.get("valid_min"), attributes.get("valid_max")]
-    )
-    if (limits := np.asarray(limits)).shape != (2,) or limits.dtype.kind not in "iuf":
-        return stored[:0]
+    attributes = coordinate.attrs
+    if not (attributes.keys() & _RANGE_ATTRIBUTES and coordinate.dtype.kind in "iuf"):
+        return None
+    stored = _restore_stored_values(coordinate)
+    if not (values := stored[is_valid]).size:
+        return None
+    defaults = attributes.get("valid_min", values.min()), attributes.get("valid_max", values.max())
+    limits = np.asarray(attributes.get("valid_range", defaults))
+    if limits.shape != (2,) or limits.dtype.kind not in "iuf":
+        return None
     lower, upper = limits.astype(float)
-    outliers = np.unique(stored[(stored < 2 * lower - upper) | (stored > 2 * upper - lower)])
-    return outliers if outliers.size == 1 and lower < upper else stored[:0]
+    distance = margin * (upper - lower)
+    outliers = np.unique(values[(values < lower - distance) | (values > upper + distance)])
+    return np.asarray(stored == outliers[0]) if outliers.size == 1 and lower < upper else None
+
+
+def is_monotonic(values: NDArray[Any]) -> bool:
+    """Returns whether the one-dimensional `values` never descend, or never ascend."""
+    return bool(np.all(values[:-1] <= values[1:]) or np.all(values[:-1] >= values[1:]))
+
+
+def _get_packing(coordinate: xr.DataArray) -> tuple[Any, Any]:
+    """Returns the scale factor and the offset that decoding has applied."""
+    return coordinate.encoding.get("scale_factor", 1), coordinate.encoding.get("add_offset", 0)
+
+
+def _restore_stored_values(coordinate: xr.DataArray) -> NDArray[Any]:
+    (scale, offset), values = _get_packing(coordinate), coordinate.values
+    return values if (scale, offset) == (1, 0) else (values.astype(float) - offset) / scale

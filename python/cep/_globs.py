@@ -3,18 +3,22 @@
 import fnmatch
 import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import pairwise, takewhile
 from typing import Any
 
 from cep.errors import InvalidRequestError
 
 _INTEGER = re.compile(r"[0-9]+")
 _REAL_NUMBER = re.compile(r"[-+]?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?")
+_SUFFIX = re.compile(r"[0-9]+([A-Za-z]*)")
 _DECIMAL_POINT = re.compile(r"[0-9][.,p]")
 
 
 def normalize_pattern(pattern: str) -> str:
     """Rewrites what fsspec would refuse or miss: `a**b` means `a*b`, and `.` is no component."""
-    parts = (part for part in pattern.split("/") if part not in ("", "."))
+    parts = [part for part in pattern.split("/") if part not in ("", ".")]
+    if ".." in parts:
+        raise InvalidRequestError(f"the glob {pattern} has '..'; pass a pattern without it")
     return "/".join(part if part == "**" else re.sub(r"\*+", "*", part) for part in parts)
 
 
@@ -40,16 +44,36 @@ def sort_paths(paths: Iterable[str]) -> list[str]:
 
 def check_order(paths: Sequence[str]) -> None:
     """Refuses the result of `sort_paths` if another reading of the names gives another order."""
+    # Numbers replace the text order only if they are comparable, unlike those of `6h` and `1d`.
+    for left, right in pairwise(paths) if list(paths) != sorted(paths) else ():
+        field = _count_equal_fields(left, right)
+        suffixes = [_SUFFIX.findall(path)[field : field + 1] for path in (left, right)]
+        if all(suffixes) and suffixes[0] != suffixes[1]:
+            raise _build_order_error(left, right, "quantities in different units")
     for reading, keys in _iter_readings(paths):
-        # A reading under which two names are equal, as 0.1 and 0.10, is not the intended one.
-        if len(set(keys)) == len(keys):
-            for index in range(len(paths) - 1):
-                if keys[index] > keys[index + 1]:
-                    raise InvalidRequestError(
-                        f"the order along concat_dim is ambiguous: {paths[index]} precedes "
-                        f"{paths[index + 1]} if their numbers are integers, but not if they are "
-                        f"{reading}; pass url as a list in the intended order"
-                    )
+        # A reading is not meant for a field in which it makes two names equal, as 0.1 and 0.10.
+        first_paths: dict[Any, str] = {}
+        excluded_fields = {
+            _count_equal_fields(first, path)
+            for key, path in zip(keys, paths, strict=True)
+            if (first := first_paths.setdefault(key, path)) != path
+        }
+        for (left, left_key), (right, right_key) in pairwise(zip(paths, keys, strict=True)):
+            if left_key > right_key and _count_equal_fields(left, right) not in excluded_fields:
+                raise _build_order_error(left, right, reading)
+
+
+def _build_order_error(left: str, right: str, reading: str) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"the order along concat_dim is ambiguous: {left} precedes {right} if their numbers are "
+        f"integers, but they may be {reading}; pass url as a list in the intended order"
+    )
+
+
+def _count_equal_fields(left: str, right: str) -> int:
+    """Returns the number of runs of digits that precede the first one in which two paths differ."""
+    pairs = zip(_INTEGER.findall(left), _INTEGER.findall(right), strict=False)
+    return sum(1 for _ in takewhile(lambda pair: pair[0] == pair[1], pairs))
 
 
 def _iter_readings(paths: Sequence[str]) -> Iterator[tuple[str, list[Any]]]:

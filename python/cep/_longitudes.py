@@ -5,6 +5,7 @@ Each `coordinate` here has only its valid values: one-dimensional, and without f
 
 import math
 import re
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -78,12 +79,14 @@ def search_longitudes(coordinate: xr.DataArray, label: slice, period: float) -> 
     return selected[:: label.step]
 
 
-def check_direction(name: object, label: slice, period: float, is_descending: bool) -> None:
+def check_direction(
+    name: object, label: slice, period: float, is_descending: Callable[[], bool]
+) -> None:
     """Refuses descending bounds of a longitude that have a second meaning besides eastward."""
     west, east = _get_bounds(label)
-    if west > east and (is_descending or (west - east) % period == 0):
+    if west > east and ((descends := is_descending()) or (west - east) % period == 0):
         raise InvalidRequestError(
-            f"{label} of the {'descending ' * is_descending}longitude {name!r} could mean the "
+            f"{label} of the {'descending ' * descends}longitude {name!r} could mean the "
             f"values from {east} to {west} or all others; pass the lower bound first, as in "
             f"slice({east}, {west}) or slice({west - period}, {east})"
         )
@@ -103,8 +106,12 @@ def match_longitudes(
     # Neither case needs another convention, so repeated columns are selected as in xarray.
     if is_within_axis or west <= lowest and highest <= east:
         return (west <= values) & (values <= east), np.zeros(values.shape)
-    shifts = np.floor((values - west) / period) * period
-    return values - shifts <= east, shifts
+    # A curvilinear grid may have millions of points, so each step reuses an array.
+    shifts = values - west
+    shifts /= period
+    np.floor(shifts, out=shifts)
+    shifts *= period
+    return np.subtract(values, shifts, out=values) <= east, shifts
 
 
 def _get_bounds(label: slice) -> tuple[float, float]:

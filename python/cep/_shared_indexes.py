@@ -9,7 +9,7 @@ be a step or a counter of records. So only coordinates and times are labels by d
 import itertools
 import re
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,7 +17,7 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
-from cep._concatenation import File, list_stacked_names
+from cep._concatenation import SUBDOMAIN_PREFIX, File, list_stacked_names
 from cep._coordinates import DimensionIndexes
 from cep._storage import Storage
 from cep._tiles import ArrayRequest, Tile, TiledArray, load_arrays
@@ -25,6 +25,8 @@ from cep.errors import InvalidRequestError
 
 _TIME_NAME_PATTERN = re.compile(r"x?times?|(valid|model|ocean)_time", re.IGNORECASE)
 _TIMESTAMP_PATTERN = re.compile(r"\d{4}-\d\d-\d\d[T_ ]\d\d:\d\d:\d\d(\.\d+)?Z?\s*")
+# The components of a date, the bounds of a time, or the characters of a timestamp.
+_MAX_VECTOR_LENGTH, _MAX_TEXT_LENGTH = 8, 64
 _SEPARATION_REMEDY = "add the missing files, or read each set of variables or subdomain separately"
 _REMEDY = (
     f"{_SEPARATION_REMEDY}; or pass share_index=NAME of a variable or global attribute that "
@@ -47,8 +49,11 @@ class UnconfirmedPlacement(NamedTuple):
         selected = np.ravel(indexes.get(self.dimension, range(length))).tolist()
         names = {name for name, item in dataset.data_vars.items() if self.dimension in item.dims}
         files = [file for file in self.files if names & file.dataset.variables.keys()]
+        own_names = {name for file in files for name in file.dataset.variables}
+        coordinates = {name for name, item in dataset.coords.items() if self.dimension in item.dims}
         # Such a result is the concatenation of these files, whatever the others have.
-        if selected == list(range(length)) and _is_sequence(files, self.dimension, length):
+        is_whole = selected == list(range(length)) and coordinates <= own_names
+        if is_whole and _is_sequence(files, self.dimension, length):
             return
         for index in selected:
             if index in self.causes:
@@ -169,9 +174,20 @@ def _check_metadata(storage: Storage, files: Sequence[File], dimension: str) -> 
         for name, variable in metadata.variables.items()
         if name not in labels and (variable.dims or name not in metadata.coordinates)
     }
+    others.update(name for file in files for name in _iter_vectors_and_attributes(file, dimension))
     if conflicts := metadata.find_conflicts(others):
         raise _UnconfirmedError(next(iter((causes or conflicts).values())))
     return causes
+
+
+def _iter_vectors_and_attributes(file: File, dimension: str) -> Iterator[Hashable]:
+    """Yields the names of short vectors for each index, and of attributes that may name a step."""
+    for name, variable in file.dataset.variables.items():
+        if variable.dims[:-1] == (dimension,) and variable.dims[-1] not in file.placements:
+            limit = _MAX_TEXT_LENGTH if variable.dtype == "S1" else _MAX_VECTOR_LENGTH
+            if variable.shape[-1] <= limit:
+                yield name
+    yield from (name for name in file.dataset.attrs if not name.startswith(SUBDOMAIN_PREFIX))
 
 
 class _Metadata:
@@ -209,7 +225,7 @@ class _Metadata:
     def find_conflicts(self, names: set[Hashable]) -> dict[int, str]:
         """Returns a message for each index at which two files disagree on one of `names`."""
         return {
-            index: f"variable {name!r} {cause}, so they may belong to different steps; {_REMEDY}"
+            index: f"{name!r} {cause}, so they may belong to different steps; {_REMEDY}"
             for name, rows in reversed(self._load_tables(names).items())
             for index, cause in _find_conflicts(rows, self._dimension).items()
         }

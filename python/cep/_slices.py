@@ -15,8 +15,11 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from cep import _longitudes
-from cep._fill_values import find_valid_values
+from cep._fill_values import find_outlier, find_valid_values, is_monotonic
 from cep.errors import InvalidRequestError
+
+# A value may exceed its valid range by this fraction of the width because of rounding.
+_ROUNDING_MARGIN = 1e-4
 
 
 def build_locator(labels: NDArray[Any]) -> xr.DataArray:
@@ -29,16 +32,18 @@ def search_slice(coordinate: xr.DataArray, label: slice, has_index: bool) -> NDA
     if label.start is None and label.stop is None and coordinate.ndim == 1:
         return np.arange(coordinate.size)[:: label.step]
     is_valid = find_valid_values(coordinate)
-    valid = xr.DataArray(coordinate.values[is_valid], name=coordinate.name, attrs=coordinate.attrs)
+    is_complete = is_valid.all()
+    values = coordinate.values.ravel() if is_complete else coordinate.values[is_valid]
+    valid = xr.DataArray(values, name=coordinate.name, attrs=coordinate.attrs)
     is_descending = partial(_is_descending, coordinate.values, is_valid)
-    is_axis = coordinate.ndim == 1 and (has_index or _is_monotonic(valid.values))
+    is_axis = coordinate.ndim == 1 and (has_index or is_monotonic(values))
     if label.step is not None and not is_axis:
         raise InvalidRequestError(
             f"{label} has a step, but {coordinate.name!r} is neither an index nor sorted; "
             "pass slice(start, stop), and apply the step to the result"
         )
     if period := _longitudes.find_period(valid, label):
-        _longitudes.check_direction(coordinate.name, label, period, is_axis and is_descending())
+        _longitudes.check_direction(coordinate.name, label, period, is_descending)
         if is_axis:
             selected = _longitudes.search_longitudes(valid, label, period)
         else:
@@ -49,11 +54,15 @@ def search_slice(coordinate: xr.DataArray, label: slice, has_index: bool) -> NDA
         selected = _search_points(valid, label, is_descending)
         if coordinate.ndim == 1 and (label.start is None or label.stop is None):
             _check_against_xarray(valid, label, selected)
-    return np.flatnonzero(is_valid)[selected]
-
-
-def _is_monotonic(values: NDArray[Any]) -> bool:
-    return bool(np.all(values[:-1] <= values[1:]) or np.all(values[:-1] >= values[1:]))
+    positions = selected if is_complete else np.flatnonzero(is_valid)[selected]
+    is_outlier = None if is_axis else find_outlier(coordinate, is_valid, _ROUNDING_MARGIN)
+    if is_outlier is not None and is_outlier.flat[positions].any():
+        raise InvalidRequestError(
+            f"{label} matches {coordinate.values[is_outlier][0]}, the only value of "
+            f"{coordinate.name!r} outside its valid range, which may be a fill value; pass bounds "
+            "that exclude it, or the indexes in isel"
+        )
+    return positions
 
 
 def _is_descending(values: NDArray[Any], is_valid: NDArray[np.bool_]) -> bool:
@@ -64,8 +73,9 @@ def _is_descending(values: NDArray[Any], is_valid: NDArray[np.bool_]) -> bool:
     for axis in range(values.ndim):
         rows, valid_rows = np.moveaxis(values, axis, 0), np.moveaxis(is_valid, axis, 0)
         is_pair = valid_rows[:-1] & valid_rows[1:]
-        earlier, later = rows[:-1][is_pair], rows[1:][is_pair]
-        trends.add(int(np.any(earlier < later)) - int(np.any(earlier > later)))
+        ascends = np.less(rows[:-1], rows[1:], where=is_pair, out=np.zeros_like(is_pair))
+        descends = np.greater(rows[:-1], rows[1:], where=is_pair, out=np.zeros_like(is_pair))
+        trends.add(int(ascends.any()) - int(descends.any()))
     return -1 in trends and 1 not in trends
 
 

@@ -274,3 +274,45 @@ def test_mask_is_limited_to_the_selected_times(time: object, expected_rows: list
     dataset = xr.Dataset(coords={"XLAT": (("Time", "y"), [[0, 1, 2], [1, 2, 3]])})
     indexes = find_indexes(dataset, {"XLAT": slice(2, 2)}, {"Time": time})
     assert (np.asarray(indexes["Time"]).tolist(), list(indexes["y"])) == (time, expected_rows)
+
+
+@pytest.mark.parametrize("fill_value", [np.float64(1e20), np.float64(-999.9), "-999.9"])
+def test_fill_value_of_another_type_never_matches(fill_value: object) -> None:
+    """xarray masks none of these in a variable of single precision."""
+    stored = xr.Variable("x", np.array([10, fill_value, 350], "f4"), {"missing_value": fill_value})
+    coordinate = xr.decode_cf(xr.Dataset({"lon": stored})).lon.variable
+    assert select_values(coordinate, "lon", slice(-np.inf, np.inf)) == [10, 350]
+    assert select_values(coordinate, "lon", slice(-20, 90)) == [10, 350]
+
+
+def test_unwritten_element_of_a_packed_index_never_matches() -> None:
+    stored = xr.Variable("lon", np.array([0, 3000, 6000, -32767], "i2"), {"scale_factor": 0.01})
+    coordinate = xr.decode_cf(xr.Dataset({"lon": stored})).lon.variable
+    assert select_values(coordinate, "lon", slice(20, 40)) == [30]
+
+
+@pytest.mark.parametrize(
+    ("limits", "fill_value"), [({"valid_min": 0}, -999), ({"valid_max": 360}, 9999)]
+)
+def test_valid_range_may_have_one_limit(limits: dict[str, int], fill_value: int) -> None:
+    coordinate = xr.Variable("x", [10, fill_value, 85, 350], limits)
+    assert select_values(coordinate, "lon", slice(-np.inf, np.inf)) == [10, 85, 350]
+
+
+def test_single_value_near_the_valid_range_is_ambiguous() -> None:
+    """-99 is either a fill value or 261 degrees east."""
+    coordinate = xr.Variable("x", [200, -99, 262, -99, 250], {"valid_range": [0, 360]})
+    assert select_values(coordinate, "lon", slice(190, 255)) == [200, 250]
+    for label in (slice(255, 270), slice(None, 220)):
+        with pytest.raises(InvalidRequestError, match="may be a fill value"):
+            select_values(coordinate, "lon", label)
+    for values in ([170, 180, 190], [170, 190, 10, 200], [170, 180.00002, 10]):
+        coordinate = xr.Variable("x", values, {"valid_range": [-180, 180]})
+        assert select_values(coordinate, "lon", slice(0, 300)) == values
+
+
+def test_reversed_slice_of_a_descending_curvilinear_longitude_is_rejected() -> None:
+    dataset = xr.Dataset(coords={"nav_lon": (("y", "x"), [EASTERN[::-1]] * 2)})
+    assert list(find_indexes(dataset, {"nav_lon": slice(90, 180)}, {})["x"]) == [1, 2]
+    with pytest.raises(InvalidRequestError, match="descending longitude"):
+        find_indexes(dataset, {"nav_lon": slice(180, 90)}, {})

@@ -135,3 +135,26 @@ def test_order_of_numbers_is_right_or_refused(seed: int) -> None:
     if result != paths:
         with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
             _globs.check_order(result)
+
+
+def test_equal_fractions_in_one_field_do_not_hide_those_in_another() -> None:
+    """The ranks 1 and 10 show that the second field is no fraction. The first may still be one."""
+    names = [f"run@v1/c{value}/h0.{rank}.nc" for value in (0.25, 0.5) for rank in range(1, 11)]
+    with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
+        _globs.check_order(_globs.sort_paths(names))
+
+
+@pytest.mark.parametrize(
+    "names", [["6h", "12h", "1d"], ["9jan", "10jan", "1feb"], ["9", "1a", "20"]]
+)
+def test_numbers_with_different_suffixes_are_not_reordered(names: list[str]) -> None:
+    with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
+        _globs.check_order(_globs.sort_paths(f"run@v1/t{name}.nc" for name in names))
+
+
+def test_parent_directory_in_a_glob_is_refused(
+    cluster: LocalCluster, filesystem: cep.CepFileSystem
+) -> None:
+    version = cluster.publish_files({"a/1.nc": b"", "2.nc": b""})
+    with pytest.raises(cep.InvalidRequestError, match="pass a pattern without"):
+        filesystem.glob(f"{version}/a/../*.nc")

@@ -349,3 +349,39 @@ def test_times_may_repeat_at_a_restart_but_not_in_whole_files(cluster: LocalClus
     for times in ([[0, 1], [0, 1]], [[0, 0]]):
         with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
             read_steps(publish_times(times))
+
+
+@pytest.mark.parametrize(
+    "add_step",
+    [
+        lambda file, step: file.assign_attrs(iteration=72 * step),
+        lambda file, step: file.assign(date=(("time", "component"), [[2020, step + 1, 1]])),
+        lambda file, step: file.assign(span=(("time", "bound"), [[step, step + 1]], TIME_UNITS)),
+    ],
+    ids=["attribute", "date", "bounds"],
+)
+def test_counter_yields_to_attributes_and_vectors(
+    cluster: LocalCluster, add_step: Callable
+) -> None:
+    """Each rank numbers its own records from 0 in an auxiliary coordinate."""
+
+    def publish_steps(steps: list[list[int]]) -> str:
+        def add_labels(file: xr.Dataset, step: int, rank: int) -> xr.Dataset:
+            counter = {"record": ("time", [steps[rank].index(step)])}
+            return add_step(file, step).assign_coords(counter).assign_attrs(DOMAIN_number=rank)
+
+        return publish_ranks(cluster, steps, add_labels)
+
+    assert read_steps(publish_steps(COMPLETE_STEPS)) == COMPLETE_RESULT
+    for steps in (MIXED_STEPS, [[0, 1], [2, 3]]):
+        with pytest.raises(cep.InvalidRequestError, match="differs .* share_index=NAME"):
+            read_steps(publish_steps(steps))
+
+
+@pytest.mark.parametrize("name", ["time", "iteration"])
+def test_variable_gets_no_coordinate_of_unconfirmed_files(cluster: LocalCluster, name: str) -> None:
+    files = [build_step({"old": step}).assign_coords({name: ("time", [step])}) for step in (0, 1)]
+    url = publish_datasets(cluster, files + [build_step({"new": step}) for step in (2, 3)])
+    assert cep.read_dataset(url, "old", concat_dim="time")[name].values.tolist() == [0, 1]
+    with pytest.raises(cep.InvalidRequestError, match="is ambiguous"):
+        cep.read_dataset(url, "new", concat_dim="time")
