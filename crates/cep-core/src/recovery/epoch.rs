@@ -15,6 +15,8 @@ const MAX_CLOCK_SECONDS: u64 = MAX_EPOCH_NUMBER / 2;
 pub struct EpochRecord {
     pub epoch: Epoch,
     pub members: BTreeMap<ReplicaId, Incarnation>,
+    /// The address of each member, as its own configuration had it.
+    pub addresses: BTreeMap<ReplicaId, String>,
 }
 
 /// A new epoch would have too few replicas to elect a leader.

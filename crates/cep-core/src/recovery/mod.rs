@@ -163,14 +163,14 @@ impl Recovery {
     }
 
     /// Handles the `record` of the operator's command or of a peer, at the replica `own_id`.
-    /// `is_inbound` if the sender has connected to this replica.
+    /// `is_admitted` if the sender has connected to this replica, and is right to use its address.
     ///
     /// If a member's disk is old, an entry that only other replicas hold can be lost.
     pub fn handle_epoch(
         &mut self,
         own_id: ReplicaId,
         record: &EpochRecord,
-        is_inbound: bool,
+        is_admitted: bool,
     ) -> EpochAction {
         let is_member = record.members.get(&own_id) == Some(&self.incarnation);
         if record.epoch.number <= self.epoch.number {
@@ -179,9 +179,9 @@ impl Recovery {
         if !is_member && self.bound.is_some() {
             return EpochAction::Stop;
         }
-        // No replica of the epoch connects to the machines that a rebuild has replaced. They can be a
-        // majority, and nodes would accept their leader if they joined.
-        if !is_member && !is_inbound {
+        // The machines that a rebuild has replaced can be part of a second majority, and nodes would
+        // accept its leader if they joined.
+        if !is_member && !is_admitted {
             return EpochAction::Ignore;
         }
         self.epoch = record.epoch;

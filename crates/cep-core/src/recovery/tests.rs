@@ -101,6 +101,7 @@ fn create_record(number: u64, incarnation: Incarnation, peer: ReplicaId) -> Epoc
     EpochRecord {
         epoch: Epoch { number, nonce: 5 },
         members: BTreeMap::from([(0, incarnation), (peer, 0)]),
+        ..EpochRecord::default()
     }
 }
 

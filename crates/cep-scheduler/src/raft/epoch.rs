@@ -10,11 +10,13 @@ use cep_messages::{
     epoch::{Epoch, EpochRefusal},
     raft::ReplicaId,
 };
+use cep_transport::SchedulerAddress;
 use openraft::{async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
 use super::{
+    metadata::ClusterMetadata,
     network::Refusal,
     storage::LogStore,
     types::{LogId, Raft, TypeConfig, decode_term},
@@ -24,6 +26,34 @@ use crate::Error;
 /// How long the status shows a peer's refusal. Peers repeat it every 2 s or more often.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A starting replica to which a replica of a later epoch has connected.
+pub(super) struct JoiningReplica<'a> {
+    pub id: ReplicaId,
+    pub address: &'a SchedulerAddress,
+    pub stored_term: u64,
+}
+
+impl JoiningReplica<'_> {
+    /// Returns whether it may join the epoch of `record` through `sender`, which has stored `metadata`.
+    ///
+    /// A rebuild may have given its name to another machine, and `sender` may have an outdated
+    /// configuration. Two machines with one name would allow two majorities in the epoch.
+    pub fn is_admitted(
+        &self,
+        record: &EpochRecord,
+        sender: ReplicaId,
+        metadata: &ClusterMetadata,
+    ) -> bool {
+        // The rules on moves choose between the addresses of one history.
+        let resolve_address = |address| metadata.resolve_address(&self.address.name, address);
+        let has_member_address = (record.addresses.get(&self.id)).is_none_or(|address| {
+            resolve_address(address) == resolve_address(&self.address.address)
+        });
+        // A disk without a term has never served. An excluded replica may resolve a host name to a former machine.
+        self.stored_term == 0 || has_member_address && record.members.contains_key(&sender)
+    }
+}
 
 pub(super) struct EpochTracker {
     id: ReplicaId,
@@ -55,20 +85,20 @@ impl EpochTracker {
         self.get_epoch().get_first_term() <= self.log.get_position().term
     }
 
-    /// Handles the `record` that `sender` has stored, and has sent in a request if it `is_inbound`.
+    /// Handles the `record` that `sender` has stored, as in [`Recovery::handle_epoch`].
     /// Fails unless both are in that epoch afterwards.
     pub fn handle_record(
         &self,
         sender: &str,
         record: &EpochRecord,
-        is_inbound: bool,
+        is_admitted: bool,
     ) -> Result<(), Refusal> {
         let epoch = record.epoch;
         if epoch == self.get_epoch() {
             return Ok(());
         }
         self.recovery.send_if_modified(|recovery| {
-            let action = recovery.handle_epoch(self.id, record, is_inbound);
+            let action = recovery.handle_epoch(self.id, record, is_admitted);
             match action {
                 EpochAction::Adopt => {
                     tracing::warn!(%epoch, sender, "entering the epoch of a `cep recover`");
@@ -144,6 +174,40 @@ impl EpochTracker {
             vote,
             last_log_id: Some(LogId::new(vote.leader_id, 0)),
             leadership_transfer_from: Some(raft.metrics().borrow_watched().vote),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_with_data_joins_only_through_a_member_and_at_a_known_address() {
+        let record = EpochRecord {
+            members: [(0, 7), (1, 8)].into(),
+            addresses: [(0, "a:1".into()), (1, "member:1".into())].into(),
+            ..EpochRecord::default()
+        };
+        let metadata = ClusterMetadata::default().plan_move("b", "member:1", "successor:1");
+        for (id, address, stored_term, sender, expected) in [
+            (1, "b=member:1", 5, 0, true),
+            (1, "b=successor:1", 5, 0, true),
+            (2, "c=excluded:1", 5, 0, true),
+            (1, "b=rebuilt:1", 0, 2, true),
+            (1, "b=former:1", 5, 0, false),
+            (1, "b=member:1", 5, 2, false),
+        ] {
+            let replica = JoiningReplica {
+                id,
+                address: &address.parse().unwrap(),
+                stored_term,
+            };
+            assert_eq!(
+                replica.is_admitted(&record, sender, &metadata),
+                expected,
+                "{address} through {sender}"
+            );
         }
     }
 }

@@ -48,9 +48,10 @@ pub async fn start_epoch(
     // A replica that is down must fail the command before any other has applied it.
     for (id, replica) in members {
         let result = describe_member(config, &endpoint, replica).await;
-        let (connection, incarnation, term) =
+        let (connection, incarnation, address, term) =
             result.map_err(|cause| Error::from_replica(replica, cause))?;
         record.members.insert(id, incarnation);
+        record.addresses.insert(id, address);
         highest_term = highest_term.max(term);
         connections.push((replica, connection));
     }
@@ -70,18 +71,22 @@ pub async fn start_epoch(
     Ok(epoch)
 }
 
-/// Returns a connection to `replica`, its incarnation and its term.
+/// Returns a connection to `replica`, its incarnation, its own address and its term.
 async fn describe_member(
     config: &Config,
     endpoint: &Endpoint,
     replica: &SchedulerAddress,
-) -> Result<(RpcConnection, Incarnation, u64), RpcError> {
+) -> Result<(RpcConnection, Incarnation, String, u64), RpcError> {
     let mut connection = connect_replica(config, endpoint, replica).await?;
     match connection
         .call(&Request::DescribeMember, COMMAND_TIMEOUT)
         .await?
     {
-        Response::Member { incarnation, term } => Ok((connection, incarnation, term)),
+        Response::Member {
+            incarnation,
+            address,
+            term,
+        } => Ok((connection, incarnation, address, term)),
         _ => Err(RpcError::UnexpectedResponse),
     }
 }

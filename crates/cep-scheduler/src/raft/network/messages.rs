@@ -76,6 +76,8 @@ pub(in crate::raft) enum Response {
     Probe(ProbeReply, ClusterMetadata, History),
     Member {
         incarnation: Incarnation,
+        /// As in the replica's own configuration.
+        address: String,
         /// The higher of the vote and the first term of the epoch.
         term: u64,
     },

@@ -6,6 +6,7 @@ use openraft::raft::VoteResponse;
 use super::exchange::{read_request, report_progress};
 use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
 use crate::raft::{
+    epoch::JoiningReplica,
     replacement::{handle_return, store_reported_return},
     replica::Replica,
     revocations::enforce_revocation,
@@ -155,6 +156,7 @@ impl RequestHandler<'_> {
             }
             Request::DescribeMember => Response::Member {
                 incarnation: context.incarnation,
+                address: context.own_address.address.clone(),
                 term: (context.storage.log.get_position().term)
                     .max(context.epochs.get_epoch().get_first_term()),
             },
@@ -174,13 +176,23 @@ impl RequestHandler<'_> {
         let Some(Hello {
             sender: Some(sender),
             epoch_record,
+            metadata,
             ..
         }) = &self.hello
         else {
             return Ok(());
         };
-        let epochs = &self.replica.context.epochs;
-        epochs.handle_record(&sender.name, epoch_record, true)?;
+        let (context, epochs) = (&self.replica.context, &self.replica.context.epochs);
+        if epoch_record.epoch != epochs.get_epoch() {
+            let replica = JoiningReplica {
+                id: context.id,
+                address: &context.own_address,
+                stored_term: context.storage.log.get_position().term,
+            };
+            let is_admitted =
+                replica.is_admitted(epoch_record, context.find_peer(&sender.name)?, metadata);
+            epochs.handle_record(&sender.name, epoch_record, is_admitted)?;
+        }
         // Until then, openraft would still accept the terms of the previous epoch.
         let is_raising_vote = self.replica.raft.initialized() && !epochs.is_vote_raised();
         if is_raising_vote && !matches!(request, Request::Hello(_)) {

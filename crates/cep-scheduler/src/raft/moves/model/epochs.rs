@@ -5,6 +5,7 @@ use cep_messages::epoch::Epoch;
 use rand::prelude::*;
 
 use super::{Model, faults::get_index, machine::Machine, rules::Rule};
+use crate::raft::epoch::JoiningReplica;
 
 impl Model {
     /// Starts an epoch with the machines `members`. The command reaches the first `reached_count`.
@@ -16,6 +17,7 @@ impl Model {
             record
                 .members
                 .insert(machine.id, machine.process.incarnation);
+            (record.addresses).insert(machine.id, machine.get_address().address.clone());
             let first_term = machine.get_epoch().get_first_term();
             highest_term = highest_term.max(machine.disk.term).max(first_term);
         }
@@ -53,11 +55,18 @@ impl Model {
         if has_same_epoch(self) || self.is_broken(Rule::RefuseOtherEpoch) {
             return true;
         }
-        self.handle_epoch(
-            receiver,
-            &self.machines[sender].disk.epoch_record.clone(),
-            true,
+        let (peer, machine) = (&self.machines[sender], &self.machines[receiver]);
+        let (record, replica) = (
+            peer.disk.epoch_record.clone(),
+            JoiningReplica {
+                id: machine.id,
+                address: machine.get_address(),
+                stored_term: machine.disk.term,
+            },
         );
+        let is_admitted = replica.is_admitted(&record, peer.id, &peer.disk.metadata)
+            || self.is_broken(Rule::JoinOnlyIfAdmitted);
+        self.handle_epoch(receiver, &record, is_admitted);
         let is_accepted = has_same_epoch(self);
         self.handle_epoch(
             sender,
@@ -67,12 +76,12 @@ impl Model {
         is_accepted
     }
 
-    pub(super) fn handle_epoch(&mut self, index: usize, record: &EpochRecord, is_inbound: bool) {
+    pub(super) fn handle_epoch(&mut self, index: usize, record: &EpochRecord, is_admitted: bool) {
         let machine = &mut self.machines[index];
         match machine
             .process
             .recovery
-            .handle_epoch(machine.id, record, is_inbound)
+            .handle_epoch(machine.id, record, is_admitted)
         {
             EpochAction::Ignore => {}
             EpochAction::Adopt => {

@@ -25,6 +25,7 @@ pub enum Rule {
     ConfirmReturn,
     KeepReportsPerAddress,
     RefuseOtherEpoch,
+    JoinOnlyIfAdmitted,
     RefuseDivergedLeader,
 }
 

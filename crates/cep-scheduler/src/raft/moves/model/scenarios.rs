@@ -235,6 +235,39 @@ fn former_machines_that_run_after_a_rebuild_lose_no_entry() {
     });
 }
 
+/// A rebuild gives replica 1 the new machine 3, and excludes replica 2. That one returns with its former
+/// configuration, and would elect itself with the former machine of replica 1. A second recovery
+/// may make it a member.
+#[test]
+fn excluded_replica_admits_no_former_machine() {
+    for is_member in [false, true] {
+        check_scenario(Rule::JoinOnlyIfAdmitted, Violation::LostEntry, |model| {
+            model.addresses[1].address = "3".into();
+            model.machines[1].is_abandoned = true;
+            model.machines[0].configured = model.addresses.clone();
+            (model.machines).push(Machine::new(1, model.addresses.clone()));
+            model.isolate_machines(&[0, 3]);
+            model.restart_in_new_epoch(Some(2));
+            model.peer_epoch = model.latest_epoch.epoch;
+            model.run_probes(&[0, 3]);
+            assert!(model.elect_and_commit(0));
+            model.cut_links.clear();
+            model.restart_machines(&[1, 2]);
+            model.connect_peer(0, 2);
+            if is_member {
+                model.start_epoch(&[0, 3, 2], 3);
+                model.peer_epoch = model.latest_epoch.epoch;
+                assert!(model.elect_and_commit(0));
+            }
+            model.run_probes(&[2, 1]);
+            assert!(model.commit_command(0, None));
+            model.isolate_machines(&[0, 3]);
+            assert!(model.commit_command(0, None));
+            model.elect_and_commit(2);
+        });
+    }
+}
+
 /// A rebuild from a backup starts no epoch. The former leader has a later term, and runs on.
 #[test]
 fn former_leader_of_the_same_epoch_overwrites_no_entry() {
