@@ -35,6 +35,7 @@ The second form also occurs with processes: in `excluded_leader_outlives_its_rep
 - **Any starting replica may adopt an epoch that it hears of.** Former machines then exit, restart, adopt it, and elect a leader that nodes accept, once the
   survivor has lost its disk. My first repair stored each member's address, and refused another machine with data under that name. The model refuted
   it in seed 335: the successor of a later move could not start from an old backup. Joining only on an inbound connection needs no address (`JoinOnlyInbound`).
+  That was [not sufficient](review-epoch.md).
 - **The rule on contested replies is now redundant.** With correct clocks, several thousand seeds had no violation without it. With a wrong clock, seed 1089
   loses an entry. The refusal of a diverged leader also stays, for rebuilds that start no epoch.
 - **Only sessions need the fence.** A node's heartbeat connection stayed with the former machine, so the new one got no heartbeat.

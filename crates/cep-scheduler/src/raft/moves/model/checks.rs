@@ -85,7 +85,7 @@ impl Model {
         let may_vote = !machine.is_replaced
             || machine.process.precedes_replacement
             || machine.has_lost_data
-            || machine.is_abandoned
+            || machine.is_abandoned && !self.is_accepted_by_peers(index)
             || !self.tolerates_loss(None);
         // No replica sends requests to an abandoned machine.
         let is_addressed = self.is_current(index) || machine.has_returned;
@@ -151,13 +151,18 @@ impl Model {
                 .for_each(|machine| machine.replace_disk(Disk::default()));
             return false;
         }
-        let epoch = self.machines[indexes[0]].get_epoch();
-        let mut epochs = indexes
-            .iter()
-            .map(|&index| self.machines[index].get_epoch());
-        if epochs.any(|other| other != epoch) {
-            // Only two recoveries with one number need a third.
-            if !self.has_correct_clock {
+        let epochs = Vec::from_iter(
+            indexes
+                .iter()
+                .map(|&index| self.machines[index].get_epoch()),
+        );
+        if epochs.iter().any(|&epoch| epoch != epochs[0]) {
+            // Only two recoveries with one number need a third, and a majority of disks from earlier epochs.
+            let latest_count = epochs
+                .iter()
+                .filter(|&&epoch| epoch == self.latest_epoch.epoch)
+                .count();
+            if !self.has_correct_clock || latest_count <= self.replica_count / 2 {
                 self.restart_in_new_epoch(None);
             }
             return false;

@@ -307,9 +307,3 @@ fn rebuild_after_an_interrupted_move_elects_a_leader() {
         assert_eq!(model.violation, expected, "{:?}", model.trace);
     }
 }
-
-/// In this seed, the excluded leader of a restore keeps running, and a member of the epoch restarts.
-#[test]
-fn excluded_leader_that_runs_after_the_override_loses_no_entry() {
-    check_seed(144_286);
-}

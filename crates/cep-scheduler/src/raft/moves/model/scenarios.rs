@@ -314,6 +314,33 @@ fn former_machines_give_no_entry_to_an_emptied_member() {
     });
 }
 
+/// The excluded leader of a restore keeps running, and reaches a member whose restart has ended the override.
+/// The other member leads, and has an entry of its term without a marker.
+#[test]
+fn excluded_leader_that_runs_after_the_override_loses_no_entry() {
+    let mut model = Model::start_cluster(None);
+    let backups = [0, 1].map(|index| model.machines[index].disk.clone());
+    assert!(model.elect_and_commit(FORMER));
+    model.isolate_machines(&[FORMER]);
+    for (index, backup) in backups.into_iter().enumerate() {
+        model.machines[index].replace_disk(backup);
+    }
+    model.abandon_entries();
+    model.restart_in_new_epoch(Some(FORMER));
+    model.run_probes(&[0, 1]);
+    model.start_campaign(0);
+    model.request_vote(0, 1);
+    assert!(matches!(model.machines[0].process.role, Role::Leader(_)));
+    model.restart_machines(&[1]);
+    model.isolate_machines(&[0]);
+    model.run_probes(&[1]);
+    assert!(!model.machines[1].has_bound());
+    assert!(!model.commit_command(FORMER, None));
+    assert!(!model.machines[FORMER].is_running);
+    model.check_progress();
+    assert_eq!(model.violation, None, "{:?}", model.trace);
+}
+
 /// The excluded leader of a restore keeps running, and is replaced during a partition. A second
 /// recovery, with an empty disk, excludes its name again while its successor runs too.
 #[test]
