@@ -123,7 +123,7 @@ impl State {
             self.gates.add_receiver(self.now, key, holder);
         } else if let Some(holder) = peer.node.zip(peer.address) {
             self.gates.add_node(self.now, holder, &self.settings);
-            self.gates.add_holder(key, holder);
+            self.gates.add_holder(self.now, key, holder);
         }
         key
     }

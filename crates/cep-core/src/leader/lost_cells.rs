@@ -76,7 +76,7 @@ impl Leader {
                     let notice = Notice::Worker(WorkerCommand::RelayBusy);
                     self.outputs.push_back(Output::Notice(session_id, notice));
                 }
-                self.planner.update_direct_slots(now, session.peer, &cells);
+                self.planner.update_direct_slots(now, session.peer);
                 let sources = self.planner.list_throttled(now, session.peer);
                 let had_any =
                     std::mem::replace(&mut session.has_throttled_nodes, !sources.is_empty());

@@ -24,7 +24,7 @@ const LATE_WINDOW_S: f64 = 7.0;
 /// The time without a late answer after which a limit grows. On a link that drops packets, a
 /// connection can be silent for most of it.
 const PERIOD_S: f64 = 20.0;
-/// The time for which a throttle is prolonged by late answers of other nodes, or by the lack of a session.
+/// The time for which late answers of other nodes prolong a throttle.
 const MAX_IDLE_THROTTLE_S: f64 = 120.0;
 /// The silence after which a node gets other receivers, and all suspect it. They report it 12 to 15 s later.
 const UNRESPONSIVE_TIMEOUT_S: f64 = 13.0;
@@ -72,6 +72,12 @@ struct Throttle {
     extra_slot_at: f64,
 }
 
+impl Throttle {
+    fn prolong(&mut self, until: f64) {
+        self.expires_at = self.expires_at.max(until);
+    }
+}
+
 #[derive(Debug)]
 pub struct Gate {
     address: SocketAddr,
@@ -112,6 +118,14 @@ impl Gate {
             answered_at: now,
             late_receivers: VecDeque::new(),
             throttle: None,
+        }
+    }
+
+    pub fn attach_holder(&mut self, now: f64, node: NodeId) {
+        (self.node, self.holder_count) = (node, self.holder_count + 1);
+        // Nobody waits for it until its holdings have passed the queue too.
+        if let Some(throttle) = &mut self.throttle {
+            throttle.prolong(now + PERIOD_S);
         }
     }
 
@@ -331,15 +345,11 @@ impl Gate {
             return Vec::new();
         };
         let waiter_count = throttle.queue.get_mut().len();
-        let is_recent = now < throttle.reduced_at + MAX_IDLE_THROTTLE_S;
-        let expires_at = match self.holder_count {
-            // The holdings of its next session can wait in the queue for long.
-            0 if is_recent => now + PERIOD_S,
-            _ if waiter_count > 0 => now + LATE_WINDOW_S,
-            _ if is_recent => late_at + LATE_WINDOW_S,
-            _ => now,
-        };
-        throttle.expires_at = throttle.expires_at.max(expires_at);
+        if waiter_count > 0 || self.holder_count == 0 && !self.slots.is_empty() {
+            throttle.prolong(now + LATE_WINDOW_S);
+        } else if now < throttle.reduced_at + MAX_IDLE_THROTTLE_S {
+            throttle.prolong(late_at + LATE_WINDOW_S);
+        }
         if now >= throttle.expires_at
             || justified_count > self.slots.len() + waiter_count + self.initial_slot_count
         {

@@ -59,10 +59,9 @@ impl Gates {
     }
 
     /// Attaches the holder `key` of a node that has been added.
-    pub fn add_holder(&mut self, key: PeerKey, (node, address): (NodeId, SocketAddr)) {
+    pub fn add_holder(&mut self, now: f64, key: PeerKey, (node, address): (NodeId, SocketAddr)) {
         let gate = self.by_address[&address];
-        self.gates[gate].holder_count += 1;
-        self.gates[gate].node = node;
+        self.gates[gate].attach_holder(now, node);
         self.by_source.insert(key, gate);
     }
 

@@ -9,7 +9,7 @@ mod status;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cep_layout::{PeerId, RangeSet, VersionId};
+use cep_layout::{PeerId, VersionId};
 use cep_messages::dispatch::ThrottledSource;
 use slotmap::SecondaryMap;
 
@@ -20,7 +20,6 @@ use crate::routing::Budget;
 use crate::settings::Settings;
 use crate::stages::Stages;
 use crate::state::{Output, State};
-use crate::version::Version;
 pub use status::Throughput;
 
 /// The interval of the periodic work, unless that is more than half a round or less than 1/16.
@@ -138,22 +137,23 @@ impl Planner {
         }
     }
 
-    /// Lets `peer` wait for the throttled nodes that are detached and store some of its `lost_cells`.
-    pub fn update_direct_slots(&mut self, now: Duration, peer: PeerId, lost_cells: &RangeSet) {
+    /// Lets `peer` wait for the throttled nodes that are detached, and store lost cells that it may pull now.
+    pub fn update_direct_slots(&mut self, now: Duration, peer: PeerId) {
         let Some(key) = self.find_receiver(peer) else {
             return;
         };
-        let state = &mut self.state;
-        let Version {
-            layout, storage, ..
-        } = &state.versions[&state.index[key].version];
+        let (gates, request) = (&mut self.state.gates, &self.state.index[key]);
+        let version = &self.state.versions[&request.version];
         let is_needed = |node| {
-            (layout.iter_masks(lost_cells))
-                .flat_map(|(region, cells)| layout.iter_segments(region, cells))
+            (request.entries.iter())
+                .flat_map(|entry| {
+                    let lost = entry.get_admitted() & !version.get_stored_cells(entry.region);
+                    version.layout.iter_segments(entry.region, lost)
+                })
                 .take(MAX_SCANNED_SEGMENT_COUNT)
-                .any(|(segment, _)| storage.is_placed_on(segment, node))
+                .any(|(segment, _)| version.storage.is_placed_on(segment, node))
         };
-        (state.gates).update_direct_slots(now.as_secs_f64(), key, is_needed);
+        gates.update_direct_slots(now.as_secs_f64(), key, is_needed);
     }
 
     /// Returns the nodes whose receivers are limited, and whether `peer` is one of those.

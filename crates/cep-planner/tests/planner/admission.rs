@@ -74,8 +74,7 @@ fn send_quickly(cluster: &mut Cluster, step_count: usize, is_late: bool) {
 
 fn request_direct_slots(cluster: &mut Cluster, workers: &[PeerId]) {
     for &worker in workers {
-        let lost_cells = cluster.planner.get_lost_cells(worker);
-        (cluster.planner).update_direct_slots(cluster.now, worker, &lost_cells);
+        cluster.planner.update_direct_slots(cluster.now, worker);
     }
 }
 

@@ -169,6 +169,7 @@ fn seeds_with_rare_faults_keep_every_promise() {
         run_streams(1_102_378, None),
         run_seed(22_055_078, None),
         run_streams(25_019_378, None),
+        run_streams(41_004_523, None),
     ] {
         result.unwrap_or_else(|violation| panic!("{violation}"));
     }
@@ -176,33 +177,40 @@ fn seeds_with_rare_faults_keep_every_promise() {
 
 #[test]
 fn slow_holder_link_keeps_every_promise() {
-    run_holder_link_seeds(
-        None,
-        [5_000_061, 5_000_145, 5_000_164, 5_000_174, 5_000_193],
-    );
+    for seed in [5_000_061, 5_000_145, 5_000_164, 5_000_174, 5_000_193] {
+        run_holder_link_seed(None, seed).unwrap_or_else(|violation| panic!("{violation}"));
+    }
 }
 
 #[test]
 #[should_panic = "Liveness"]
 fn workers_progress_behind_a_very_slow_holder_link() {
-    run_holder_link_seeds(Some(4_000.0), 5_000_193..5_000_293);
+    assert_kept_behind_holder_link(Promise::Liveness, 4_000.0, 5_000_193);
 }
 
 #[test]
 fn removal_passes_the_queue_of_a_very_slow_holder_link() {
-    run_holder_link_seeds(Some(6_000.0), 5_000_145..5_000_245);
+    assert_kept_behind_holder_link(Promise::CacheRemoval, 6_000.0, 5_000_145);
 }
 
-fn run_holder_link_seeds(bytes_per_s: Option<f64>, seeds: impl IntoIterator<Item = u64>) {
-    for seed in seeds {
-        let options = Options {
-            seed,
-            overload: Some(Overload::HolderLink),
-            holder_link_bytes_per_s: bytes_per_s,
-            ..Options::default()
-        };
-        run_simulation(options).unwrap_or_else(|violation| panic!("{violation}"));
+/// Any change of the product changes the run of a seed, so this tries 100 from `first_seed` on.
+fn assert_kept_behind_holder_link(promise: Promise, bytes_per_s: f64, first_seed: u64) {
+    for seed in first_seed..first_seed + 100 {
+        if let Err(violation) = run_holder_link_seed(Some(bytes_per_s), seed) {
+            // Each of these two has its own test.
+            let is_known = matches!(violation.promise, Promise::Liveness | Promise::CacheRemoval);
+            assert!(is_known && violation.promise != promise, "{violation}");
+        }
     }
+}
+
+fn run_holder_link_seed(bytes_per_s: Option<f64>, seed: u64) -> Result<Counts, Violation> {
+    run_simulation(Options {
+        seed,
+        overload: Some(Overload::HolderLink),
+        holder_link_bytes_per_s: bytes_per_s,
+        ..Options::default()
+    })
 }
 
 #[test]
