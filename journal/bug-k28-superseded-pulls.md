@@ -1,4 +1,6 @@
-# Bugs K12 and K28 (open): many workers overload a very slow link of the holders
+# Bugs K12 and K28: many workers overload a very slow link of the holders
+
+[Admission control](admission.md) has since fixed both. This is the record of the earlier attempts.
 
 **Found by:** Long runs of the fault simulator.
 

@@ -71,6 +71,9 @@ for index in range(WORKER_COUNT):
     start, end = sorted(generator.sample(range(CACHED_BYTES, len(data)), 2)) if index % 2 else (CACHED_BYTES, len(data))
     prefix = worker_hosts[index % WORKER_HOST_COUNT].prefix
     cluster.start_get("data@1", f"output-{index}", data[start:end], f"--range={start}:{end - start}", prefix=prefix)
+if leader_kill_s := get_parameter("LEADER_KILL_S", 0):
+    time.sleep(leader_kill_s)
+    cluster.kill_server(cluster.get_leader())
 wait_for_runs(cluster.runs, get_parameter("TIMEOUT_S", 420))
 times = sorted([started_at, time.monotonic(), *(x for run in cluster.runs for x in iter_progress_times(run))])
 stall_s = max(later - earlier for earlier, later in itertools.pairwise(times))
@@ -84,7 +87,8 @@ while count_cached_bytes() > 0 and time.monotonic() < removed_at + 3 * REMOVAL_L
     time.sleep(0.2)
 removal_s, delays_s = time.monotonic() - removed_at, sorted(queue_delays_s)
 print(
-    f"payload: {payload_share:.0%} of the link; queue delay: median {delays_s[len(delays_s) // 2]:.1f} s, maximum {delays_s[-1]:.1f} s;"
+    f"payload: {payload_share:.0%} of the link;"
+    f" queue delay: median {delays_s[len(delays_s) // 2]:.1f} s, maximum {delays_s[-1]:.1f} s;"
     f" {stall_s:.1f} s without progress; {count_cached_bytes()} cached bytes {removal_s:.1f} s after the removal"
 )
 is_late = stall_s > STALL_LIMIT_S or removal_s > REMOVAL_LIMIT_S
