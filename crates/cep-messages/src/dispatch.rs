@@ -96,6 +96,8 @@ pub struct ThrottledSource {
     pub is_admitted: bool,
     /// Whether the node has recently answered no receiver. That replaces the receiver's own tests.
     pub is_unresponsive: bool,
+    /// Whether the leader has its holdings of the receiver's version. It then lacks the receiver's lost cells.
+    pub has_announced: bool,
 }
 
 /// Removes cells from an assignment. Blocks in flight still arrive.

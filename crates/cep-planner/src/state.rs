@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use cep_layout::{PeerId, VersionId};
-use cep_messages::dispatch::{StageCommand, WorkerCommand};
+use cep_messages::dispatch::{StageCommand, ThrottledSource, WorkerCommand};
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 
@@ -181,6 +181,12 @@ impl State {
     /// Returns the version that the receiver `key` requests.
     pub fn get_version(&self, key: PeerKey) -> &Version {
         &self.versions[&self.index[key].version]
+    }
+
+    /// Returns the throttled nodes as `receiver` is told of them.
+    pub fn list_throttled(&self, now: f64, receiver: PeerKey) -> Vec<ThrottledSource> {
+        let has_announced = |node| self.get_version(receiver).storage.has_share(node);
+        self.gates.list_throttled(now, receiver, has_announced)
     }
 
     /// Returns the bytes of first copies that `holder` has yet to be assigned, in all versions.

@@ -127,6 +127,11 @@ impl Storage {
         self.shares.keys().copied()
     }
 
+    /// Returns whether `node` has announced what it serves.
+    pub fn has_share(&self, node: NodeId) -> bool {
+        self.holders.contains_key(&node)
+    }
+
     pub fn is_placed_on(&self, segment: SegmentId, node: NodeId) -> bool {
         self.placement.get_holders(segment).contains(&node)
     }

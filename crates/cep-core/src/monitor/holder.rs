@@ -43,7 +43,7 @@ pub(super) struct HolderState {
     pub successor: Option<(Duration, NodeId)>,
     pub tested_at: Option<Duration>,
     /// The latest end of its lease according to any replica or reply.
-    leased_until: Duration,
+    pub leased_until: Duration,
     /// The real time of the last query that has found that lease expired.
     expired_at: Option<Duration>,
     /// The revision of its lists, or `None` if it knows of no fault.

@@ -64,7 +64,9 @@ pub struct HolderMonitor {
     /// Those whose heartbeats a replica has found overdue since the last query, each with whether its
     /// lease there is about to expire.
     late_nodes: BTreeMap<NodeId, bool>,
+    /// The running time and the real time of the last query.
     queried_at: Option<Duration>,
+    query_sent_at: Duration,
     /// Whether a watch has needed the holders' revisions since the last query.
     needs_revisions: bool,
     /// The running time of the last path timeout, which may be part of a partition.
@@ -215,6 +217,10 @@ impl HolderMonitor {
     /// Queries the replicas if that is due, and renews the leases of the late nodes that answer here.
     pub(super) fn request_liveness(&mut self, now: Duration, needs_revisions: bool) {
         self.needs_revisions |= needs_revisions;
+        // A statement has no date, so the replies of an idle time would prolong a later outage's lease.
+        if now >= self.query_sent_at + 2 * QUERY_INTERVAL {
+            self.late_nodes.clear();
+        }
         let is_heard = |node: &NodeId| {
             (self.holders.get(node)).is_some_and(|holder| holder.heard_at > self.queried_at)
         };
@@ -225,7 +231,8 @@ impl HolderMonitor {
             return;
         }
         let heard_nodes = heard.map(|(&node, _)| node).collect();
-        (self.queried_at, self.late_nodes) = (Some(self.time), BTreeMap::new());
+        (self.queried_at, self.query_sent_at) = (Some(self.time), now);
+        self.late_nodes.clear();
         let query = LivenessQuery {
             sent_at: now,
             watched_nodes: self.watched_nodes.clone(),

@@ -1,10 +1,11 @@
 //! One test for each rule, with scripted events. The worker's scenarios combine them.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
+use cep_messages::dispatch::ThrottledSource;
 use cep_messages::liveness::{LivenessQuery, NodeHeartbeat};
 use cep_messages::pull::{Absence, Absences, MAX_TEST_LEAF_COUNT, ProbeReply};
 
@@ -12,6 +13,7 @@ use super::*;
 use crate::heartbeats::HeartbeatTable;
 
 const NODE: NodeId = NodeId(7);
+const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 const VERSION: VersionId = VersionId(1);
 /// The needed leaves, which lie beyond the first GiB of their file.
 const LEAVES: std::ops::Range<u64> = (1 << 22) + 10..(1 << 22) + 500;
@@ -24,10 +26,12 @@ struct Reader {
     blocks: BlockList,
     /// Each replica, and whether it gets the holder's heartbeats.
     replicas: Vec<(HeartbeatTable, bool)>,
+    /// Whether another process renews its lease.
+    has_other_receiver: bool,
     answers_pings: bool,
     /// The list with which the holder answers, if it does.
     absences: Option<Absences>,
-    queued_nodes: BTreeMap<NodeId, bool>,
+    queued_nodes: BTreeMap<NodeId, ThrottledSource>,
     /// The actions for the holder.
     requests: Vec<MonitorAction>,
 }
@@ -44,7 +48,7 @@ impl Reader {
         };
         let blocks = BlockList::new([(record, LEAVES.into())]);
         let mut watch = blocks.create_watch(VERSION, Duration::ZERO);
-        watch.set_address(NODE, SocketAddr::from(([127, 0, 0, 1], 1)));
+        watch.set_address(NODE, ADDRESS);
         let create_replica = |&flag| (HeartbeatTable::new(Duration::ZERO), flag);
         Self {
             now: Duration::ZERO,
@@ -52,6 +56,7 @@ impl Reader {
             watch,
             blocks,
             replicas: has_heartbeats.iter().map(create_replica).collect(),
+            has_other_receiver: false,
             answers_pings: false,
             absences: None,
             queued_nodes: BTreeMap::new(),
@@ -74,6 +79,9 @@ impl Reader {
                 };
                 if *has_heartbeats {
                     table.handle_heartbeat(self.now, heartbeat);
+                }
+                if self.has_other_receiver {
+                    table.handle_heard_nodes(self.now, &[NODE]);
                 }
             }
             let (blocks, missing) = (&self.blocks, self.blocks.get_positions());
@@ -198,6 +206,19 @@ fn one_reply_in_each_20_s_keeps_the_lease_at_the_replicas() {
         let reply = reader.replicas[0].0.answer_query(reader.now, &query);
         assert!(!reply.late_nodes[0].1.is_expired, "at {time_s} s");
     }
+}
+
+#[test]
+fn reply_from_before_an_idle_time_renews_no_lease() {
+    let mut reader = Reader::new(&[false]);
+    assert!(reader.run(25).is_lost);
+    // The holder returns for one read, and fails again before the next.
+    reader.now += Duration::from_secs(5);
+    reader.send_reply(None, false);
+    reader.now += Duration::from_secs(1);
+    reader.watch = reader.blocks.create_watch(VERSION, reader.now);
+    reader.watch.set_address(NODE, ADDRESS);
+    assert!(reader.run(22).is_lost);
 }
 
 #[test]
@@ -331,10 +352,19 @@ fn change_of_the_fault_does_not_restart_the_clock() {
 
 #[test]
 fn queued_holder_gets_no_request_and_is_judged_by_the_leader() {
-    let mut reader = Reader::new(&[]);
+    // Another worker keeps the lease, and no heartbeat arrives.
+    let mut reader = Reader::new(&[false]);
+    reader.has_other_receiver = true;
     reader.monitor.handle_attempt(Duration::ZERO, NODE);
     for is_suspect in [false, true, false] {
-        reader.queued_nodes.insert(NODE, is_suspect);
+        let source = ThrottledSource {
+            node: NODE,
+            address: ADDRESS,
+            is_admitted: false,
+            is_unresponsive: is_suspect,
+            has_announced: true,
+        };
+        reader.queued_nodes.insert(NODE, source);
         assert_eq!(reader.run(30).reported.is_empty(), !is_suspect);
     }
     assert_eq!(reader.requests, []);

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
+use cep_messages::dispatch::ThrottledSource;
 use cep_messages::pull::{Absence, Absences};
 
+use super::holder::AbsenceList;
 use super::holder_monitor::{HolderMonitor, MonitorAction, TestPull};
 use super::timeouts::*;
 
@@ -26,9 +28,9 @@ pub trait LeafMap {
 pub struct Scope<'a> {
     /// The positions for which a leader that is planning has no holder.
     pub lost_by_leader: Option<&'a RangeSet>,
-    /// The saturated holders for which the reader waits, each with whether the leader suspects it.
-    /// They get no ping or test, so that judgement replaces the monitor's.
-    pub queued_nodes: Option<&'a BTreeMap<NodeId, bool>>,
+    /// The saturated holders for which the reader waits. They get no ping, so the leader's judgement
+    /// and their leases replace the monitor's.
+    pub queued_nodes: Option<&'a BTreeMap<NodeId, ThrottledSource>>,
 }
 
 /// Why a range is unavailable.
@@ -67,6 +69,11 @@ struct WatchedHolder {
     list: Arc<Absences>,
     absences: BTreeMap<Absence, RangeSet>,
     absent: RangeSet,
+    /// The positions that it has withdrawn from the leader, and the real time of the last addition.
+    withdrawn: RangeSet,
+    withdrawn_at: Option<Duration>,
+    /// Those of them that count as absent, because no list has been requested and answered since.
+    unlisted: RangeSet,
     is_suspect: bool,
     is_failing: bool,
     is_queued: bool,
@@ -80,6 +87,30 @@ impl WatchedHolder {
     /// Returns those of `positions` that it holds and does not list as absent.
     fn select_served(&self, positions: &RangeSet) -> RangeSet {
         self.positions.intersect(positions).subtract(&self.absent)
+    }
+
+    fn update_absences(
+        &mut self,
+        now: Duration,
+        leaves: &impl LeafMap,
+        list: Option<&AbsenceList>,
+        withdrawn: RangeSet,
+    ) {
+        if !withdrawn.subtract(&self.withdrawn).is_empty() {
+            self.withdrawn_at = Some(now);
+        }
+        let is_stale = list.and_then(|list| list.valid_at) < self.withdrawn_at;
+        let unlisted = RangeSet::from_iter(withdrawn.iter().filter(|_| is_stale));
+        let new_list = list.filter(|list| !Arc::ptr_eq(&list.absences, &self.list));
+        if new_list.is_some() || unlisted != self.unlisted {
+            new_list.inspect(|list| self.list = list.absences.clone());
+            self.absences = leaves.locate_absences(&self.list);
+            let unready = self.absences.entry(Absence::Unready).or_default();
+            *unready = unready.union(&unlisted);
+            (self.absences.values_mut()).for_each(|set| *set = set.intersect(&self.positions));
+            self.absent = self.iter_absent(|_| true).collect();
+        }
+        (self.withdrawn, self.unlisted) = (withdrawn, unlisted);
     }
 
     fn iter_absent(&self, predicate: impl Fn(Absence) -> bool) -> impl Iterator<Item = Range<u64>> {
@@ -102,10 +133,15 @@ pub struct AvailabilityWatch {
     /// The unsupported and the `recovered` positions, by the running time since which they have been
     /// unsupported, in ascending order.
     unsupported_since: Vec<(Duration, RangeSet)>,
-    /// The missing positions that any holder lists as blocked or untested.
+    /// The missing positions that any holder lists, and those that it lists as blocked or untested.
+    listed: RangeSet,
     blocked: RangeSet,
-    /// The positions whose holder has just returned, and when the last of them did.
+    /// The positions whose holder has just returned, and when the last of them did. Their clock continues
+    /// if they are then listed, unless they were blocked: each slow read of a disk starts a new clock.
     recovered: RangeSet,
+    were_blocked: RangeSet,
+    /// Those that were listed, until one arrives. Their clock also continues if the holder becomes suspect.
+    were_listed: RangeSet,
     recovered_at: Option<Duration>,
     /// When an unsupported position last arrived.
     arrived_at: Option<Duration>,
@@ -149,6 +185,11 @@ impl AvailabilityWatch {
                 *set = set.union(&refused);
             }
         }
+    }
+
+    /// The reader has not waited during a `pause` of its process.
+    pub fn skip_pause(&mut self, pause: Duration) {
+        self.started_at += pause;
     }
 
     pub fn get_verdict(&self) -> &Verdict {
@@ -196,11 +237,11 @@ impl AvailabilityWatch {
         let stalled_at = (monitor.path_timeout_at)
             .filter(|&timeout_at| Some(timeout_at) >= self.first_update_at)
             .map(|timeout_at| timeout_at.saturating_sub(ACKNOWLEDGEMENT_TIMEOUT));
-        let queued_nodes = scope.queued_nodes.unwrap_or(const { &BTreeMap::new() });
+        let lost = (scope.lost_by_leader).map_or_else(RangeSet::new, |it| it.intersect(missing));
         let mut successors = Vec::new();
         for (&node, holder) in &mut self.holders {
             let (state, _) = monitor.get_holder(now, node);
-            let queued = queued_nodes.get(&node).copied();
+            let queued = scope.queued_nodes.and_then(|nodes| nodes.get(&node));
             let mut cut_off_times = holder.cut_off_at.into_iter().chain(stalled_at);
             holder.cut_off_at = cut_off_times.find(|&time| state.heard_at < Some(time));
             let is_new = |&(found_at, _): &_| Some(found_at) >= self.first_update_at;
@@ -210,17 +251,15 @@ impl AvailabilityWatch {
                 || holder.is_presumed && list.is_none_or(|list| list.valid_at.is_none())
                 || time >= state.alive_until.max(self.trusted_until)
                 || (holder.cut_off_at).is_some_and(|since| time >= since + SUSPICION_TIMEOUT);
-            (holder.is_queued, holder.is_suspect) = (queued.is_some(), queued.unwrap_or(is_silent));
+            // A leader's timeout starts again with each leader, and a lease does not.
+            let is_unrenewed =
+                time + SUSPICION_TIMEOUT >= state.leased_until && time >= self.trusted_until;
+            holder.is_queued = queued.is_some();
+            holder.is_suspect = queued.map_or(is_silent, |it| it.is_unresponsive || is_unrenewed);
             holder.is_failing = !holder.is_queued && state.is_failing(time);
-            if let Some(list) = list
-                && !Arc::ptr_eq(&list.absences, &holder.list)
-            {
-                holder.list = list.absences.clone();
-                holder.absences = leaves.locate_absences(&holder.list);
-                (holder.absences.values_mut())
-                    .for_each(|set| *set = set.intersect(&holder.positions));
-                holder.absent = holder.iter_absent(|_| true).collect();
-            }
+            let withdrawn = queued.filter(|source| source.has_announced);
+            let withdrawn = withdrawn.map(|_| lost.intersect(&holder.positions));
+            holder.update_absences(now, leaves, list, withdrawn.unwrap_or_default());
         }
         self.update_unsupported(monitor, missing);
         self.update_report(now, monitor);
@@ -229,8 +268,7 @@ impl AvailabilityWatch {
         if waited >= QUERY_INTERVAL {
             monitor.request_liveness(now, needs_revisions);
         }
-        let lost = scope.lost_by_leader.map(|lost| lost.intersect(missing));
-        self.request_evidence(now, monitor, leaves, missing, lost.unwrap_or_default());
+        self.request_evidence(now, monitor, leaves, missing, lost);
         for (id, node) in successors {
             let mut successor = self.holders[&node].clone();
             successor.is_presumed = true;
@@ -239,7 +277,7 @@ impl AvailabilityWatch {
     }
 
     /// A position becomes unsupported when no holder may serve it, and stays so until one has answered.
-    /// If that holder then lists it as absent, its clock continues.
+    /// If the fault of that holder has only changed, its clock continues.
     fn update_unsupported(&mut self, monitor: &HolderMonitor, missing: &RangeSet) {
         let (time, previous) = (monitor.time, self.verdict.unsupported.intersect(missing));
         if previous != self.verdict.unsupported {
@@ -259,18 +297,28 @@ impl AvailabilityWatch {
                 kept = kept.subtract(&served);
             }
         }
-        if !is_recent(self.recovered_at, time, SUSPICION_TIMEOUT) {
+        if !is_recent(self.recovered_at, time, REPORT_DELAY) {
             self.recovered = RangeSet::new();
         }
-        // Each slow read of a disk that works starts a new clock.
-        let recovered = previous.subtract(&kept).subtract(&self.blocked);
-        if !recovered.is_empty() {
-            (self.recovered, self.recovered_at) = (self.recovered.union(&recovered), Some(time));
+        if !self.were_listed.subtract(missing).is_empty() {
+            self.were_listed = RangeSet::new();
         }
-        kept = kept.union(&added.intersect(&listed).intersect(&self.recovered));
+        let returned = previous.subtract(&kept);
+        let update = |set: &RangeSet, current: &RangeSet| {
+            (set.intersect(&self.recovered)).union(&returned.intersect(current))
+        };
+        self.were_blocked = update(&self.were_blocked, &self.blocked);
+        self.were_listed = update(&self.were_listed, &self.listed);
+        if !returned.is_empty() {
+            (self.recovered, self.recovered_at) = (self.recovered.union(&returned), Some(time));
+        }
+        let relisted = listed
+            .intersect(&self.recovered)
+            .subtract(&self.were_blocked);
+        kept = kept.union(&added.intersect(&relisted.union(&self.were_listed.subtract(&listed))));
         self.recovered = self.recovered.subtract(&added);
         let is_blocked = |reason| matches!(reason, Absence::Blocked | Absence::Untested);
-        self.blocked = self.collect_absent(missing, is_blocked);
+        (self.blocked, self.listed) = (self.collect_absent(missing, is_blocked), listed);
         let timed = kept.union(&self.recovered);
         self.unsupported_since.retain_mut(|(_, positions)| {
             *positions = positions.intersect(&timed);
@@ -344,7 +392,9 @@ impl AvailabilityWatch {
             let Some(address) = holder.address.filter(|_| !is_skipped) else {
                 continue;
             };
-            if is_decisive || holder.is_suspect || holder.cut_off_at.is_some() {
+            if !holder.is_queued
+                && (is_decisive || holder.is_suspect || holder.cut_off_at.is_some())
+            {
                 monitor.request_ping(now, node, address);
             }
             let (state, time) = monitor.get_holder(now, node);
@@ -353,12 +403,8 @@ impl AvailabilityWatch {
             }
             let is_listed = holder.absent.intersects(unsupported);
             let is_doubted = !is_decisive && holder.positions.intersects(&doubted);
-            let needs_list = state.take_list_request(
-                time,
-                version,
-                holder.is_failing || holder.is_presumed || is_doubted,
-                is_listed,
-            );
+            let is_needed = holder.is_failing || holder.is_presumed || is_doubted || is_listed;
+            let needs_list = state.take_list_request(time, version, is_needed, is_listed);
             let mut blocks = Vec::new();
             if !is_recent(state.tested_at, time, TEST_INTERVAL) {
                 let tested = if holder.is_failing {

@@ -72,7 +72,7 @@ impl Worker {
         let has_lost_cells = !self.leader.repeatedly_lost.is_empty();
         let nodes = (self.throttled.sources.values())
             .filter(|source| !(source.is_admitted && has_lost_cells))
-            .map(|source| (source.node, source.is_unresponsive));
+            .map(|&source| (source.node, source));
         self.leader.queued_nodes = nodes.collect();
         self.leave_queued_sources(now);
         let mut addresses = self.sources.take_late(now);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet};
-use cep_messages::dispatch::UnreachableNodes;
+use cep_messages::dispatch::{ThrottledSource, UnreachableNodes};
 
 use crate::monitor::{QUERY_INTERVAL, SUSPICION_TIMEOUT, Scope};
 
@@ -22,7 +22,7 @@ pub(super) struct LeaderView {
     /// When the leader last said that a busy relay has lost cells.
     pub relay_busy_at: Option<Duration>,
     /// See [`Scope::queued_nodes`].
-    pub queued_nodes: BTreeMap<NodeId, bool>,
+    pub queued_nodes: BTreeMap<NodeId, ThrottledSource>,
     /// The holders that this worker cannot reach, as last sent in this session.
     announced: UnreachableNodes,
 }

@@ -54,6 +54,7 @@ impl Worker {
             self.progress_at = now.min(self.progress_at + delay);
             self.sources.skip_pause(now, delay);
             self.leader.skip_pause(now, delay);
+            self.watch.skip_pause(delay);
             self.report.state = ReportState::Pending;
         }
     }

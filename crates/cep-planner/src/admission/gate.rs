@@ -384,7 +384,12 @@ impl Gate {
     }
 
     /// Returns what `receiver` is told about this throttled gate.
-    pub fn describe_throttle(&self, now: f64, receiver: PeerKey) -> ThrottledSource {
+    pub fn describe_throttle(
+        &self,
+        now: f64,
+        receiver: PeerKey,
+        has_announced: bool,
+    ) -> ThrottledSource {
         let is_unresponsive = match self.is_attached() {
             true => now >= self.answered_at + UNRESPONSIVE_TIMEOUT_S && !self.is_idle(now),
             false => now >= self.answered_at + DETACHED_TIMEOUT_S,
@@ -394,6 +399,7 @@ impl Gate {
             address: self.address,
             is_admitted: self.slots.contains_key(&receiver),
             is_unresponsive,
+            has_announced,
         }
     }
 }

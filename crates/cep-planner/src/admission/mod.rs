@@ -242,8 +242,15 @@ impl Gates {
     }
 
     /// Returns the throttled nodes, and whether `receiver` may contact each.
-    pub fn list_throttled(&self, now: f64, receiver: PeerKey) -> Vec<ThrottledSource> {
+    pub fn list_throttled(
+        &self,
+        now: f64,
+        receiver: PeerKey,
+        has_announced: impl Fn(NodeId) -> bool,
+    ) -> Vec<ThrottledSource> {
         let gates = self.throttled.iter().map(|&key| &self.gates[key]);
-        Vec::from_iter(gates.map(|gate| gate.describe_throttle(now, receiver)))
+        Vec::from_iter(
+            gates.map(|gate| gate.describe_throttle(now, receiver, has_announced(gate.node))),
+        )
     }
 }

@@ -99,7 +99,7 @@ impl Dispatcher {
                 self.outbox.revoke(receiver, &revoked);
             }
             self.outbox.flush(state, receiver);
-            let sources = state.gates.list_throttled(state.now, receiver);
+            let sources = state.list_throttled(state.now, receiver);
             state.send(receiver, Output::Worker(WorkerCommand::Throttled(sources)));
             self.queue_receiver(state.now, receiver);
         }

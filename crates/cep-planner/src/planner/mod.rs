@@ -158,7 +158,7 @@ impl Planner {
 
     /// Returns the nodes whose receivers are limited, and whether `peer` is one of those.
     pub fn list_throttled(&self, now: Duration, peer: PeerId) -> Vec<ThrottledSource> {
-        let list = |key| self.state.gates.list_throttled(now.as_secs_f64(), key);
+        let list = |key| self.state.list_throttled(now.as_secs_f64(), key);
         self.find_receiver(peer).map(list).unwrap_or_default()
     }
 

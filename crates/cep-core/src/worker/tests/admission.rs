@@ -3,6 +3,7 @@
 use cep_layout::{LEAF_BYTES, NodeId};
 use cep_messages::dispatch::ThrottledSource;
 
+use super::availability::{SECOND_CELLS, assert_second_segment_reported, count_reports};
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -12,6 +13,8 @@ enum Admission {
     Admitted,
     Queued,
     Unresponsive,
+    /// Queued for nodes that have announced their holdings.
+    Announced,
 }
 
 /// Runs for `duration_s` with a leader that throttles both holders.
@@ -21,6 +24,7 @@ fn run_throttled(scenario: &mut Scenario, admission: Admission, duration_s: u32)
         address: get_source(index).address,
         is_admitted: admission == Admission::Admitted,
         is_unresponsive: admission == Admission::Unresponsive,
+        has_announced: admission == Admission::Announced,
     });
     for _ in 0..duration_s {
         let command = WorkerCommand::Throttled(sources.into());
@@ -101,6 +105,57 @@ fn queued_worker_reports_a_node_that_answers_nobody() {
     assert_eq!(count_requests(&scenario), 0);
     run_throttled(&mut scenario, Admission::Queued, 1);
     assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
+fn queued_worker_reports_a_silent_node_although_no_leader_suspects_it() {
+    for has_replica in [true, false] {
+        let mut scenario = Scenario::new();
+        run_throttled(&mut scenario, Admission::Queued, 20);
+        scenario.set_fault(1, Fault::Paused);
+        // Each new leader starts its timeout again, and the list of the last one stays valid for 8 s.
+        run_throttled(&mut scenario, Admission::Queued, 11);
+        scenario.has_replica = has_replica;
+        run_throttled(&mut scenario, Admission::Queued, 4);
+        scenario.lost_cells = None;
+        scenario.run(11 * SECOND, &serve_all);
+        assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+    }
+}
+
+#[test]
+fn queued_worker_confirms_the_loss_of_a_file() {
+    let mut scenario = Scenario::new();
+    run_throttled(&mut scenario, Admission::Announced, 20);
+    assert_eq!(count_requests(&scenario), 0);
+    scenario.absences.segments = [(Absence::NotHeld, (1..2).into())].into();
+    scenario.lost_cells = Some(SECOND_CELLS.into());
+    run_throttled(&mut scenario, Admission::Announced, 15);
+    assert_second_segment_reported(&scenario, UnavailableReason::Missing);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}
+
+#[test]
+fn queued_worker_reports_lost_cells_before_the_list_of_their_holder_arrives() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Slow(100 * SECOND));
+    scenario.lost_cells = Some(SECOND_CELLS.into());
+    run_throttled(&mut scenario, Admission::Announced, 15);
+    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
+
+    scenario.lost_cells = Some(RangeSet::new());
+    run_throttled(&mut scenario, Admission::Announced, 1);
+    assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
+fn queued_worker_does_not_report_the_intact_bytes_of_lost_cells() {
+    let mut scenario = Scenario::new();
+    scenario.lost_cells = Some(SECOND_CELLS.into());
+    run_throttled(&mut scenario, Admission::Announced, 60);
+    assert_eq!(count_reports(&scenario), 0);
+    assert_eq!(count_requests(&scenario), 1, "the request for the list");
 }
 
 #[test]

@@ -174,6 +174,21 @@ fn holder_that_answers_within_20_s_is_not_reported() {
 }
 
 #[test]
+fn holder_that_answers_after_100_s_ends_no_request() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Slow(Duration::from_secs(100)));
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    while scenario.served[1].is_empty() {
+        assert!(scenario.now < Duration::from_secs(101));
+        scenario.run(TICK, &serve_all);
+        assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
+    }
+    scenario.run(Duration::from_secs(1), &serve_all);
+    assert!(scenario.worker.list_unavailable().is_empty());
+}
+
+#[test]
 fn restarted_holder_with_a_long_queue_is_not_reported() {
     let mut scenario = Scenario::new();
     scenario.set_fault(1, Fault::Dead);
@@ -244,7 +259,6 @@ fn request_lasts_while_relays_deliver_reported_cells() {
 fn pause_of_the_worker_is_no_evidence_against_holders() {
     let mut scenario = Scenario::new();
     scenario.set_fault(1, Fault::Dead);
-    scenario.run(Duration::from_secs(1), &serve_all);
     scenario.now += Duration::from_secs(60);
     assert!(scenario.wait_for_report(&serve_all) >= Duration::from_secs(79));
 
@@ -402,11 +416,14 @@ fn fallback_that_never_had_a_segment_does_not_make_it_missing() {
 fn report_stays_when_a_replica_that_does_not_answer_becomes_known() {
     for mut scenario in list_scenarios() {
         scenario.set_fault(1, Fault::Dead);
-        scenario.set_fault(2, Fault::Paused);
+        scenario.set_fault(2, Fault::PausedForwarder);
         scenario.wait_for_report(&serve_all);
         scenario.add_replicas(1..3);
-        assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
-        scenario.assert_report_stays(Duration::from_secs(10));
+        for _ in 0..10 {
+            scenario.send_heartbeat(NodeId(2), scenario.now, None);
+            scenario.assert_report_stays(Duration::from_secs(1));
+            assert_ne!(scenario.worker.get_report_state(), ReportState::Confirmed);
+        }
     }
 }
 

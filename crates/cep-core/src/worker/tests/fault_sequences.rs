@@ -27,7 +27,7 @@ fn find_report_time(mut scenario: Scenario, faults: [Fault; 2], change_s: u64) -
     })
 }
 
-/// The 30 s start with the first pull, since some faults show only then.
+/// The 30 s start with the first pull if a fault shows only then, and otherwise at once.
 #[test]
 fn holder_whose_fault_changes_is_reported_in_time() {
     for faults in FAULTS
@@ -37,13 +37,12 @@ fn holder_whose_fault_changes_is_reported_in_time() {
         for change_s in 1..REPORT_LIMIT_S {
             for (index, scenario) in list_scenarios().enumerate() {
                 let pull_s = u64::from(scenario.lost_cells.is_none()) * SUSPICION_TIMEOUT.as_secs();
-                // A holder that has said that it serves the bytes again has ended its first fault.
-                let start_s = match faults {
-                    [
-                        Fault::Unready | Fault::BlockedDisk,
-                        Fault::DropsLargePackets,
-                    ] => pull_s.max(change_s),
-                    _ => pull_s,
+                let needs_pull =
+                    |fault: &Fault| !matches!(fault, Fault::Dead | Fault::Paused | Fault::Unready);
+                let start_s = if faults.iter().any(needs_pull) {
+                    pull_s
+                } else {
+                    0
                 };
                 let report_s = find_report_time(scenario, faults, change_s);
                 assert!(
