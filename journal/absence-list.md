@@ -25,7 +25,7 @@ Only its own read shows that a file is blocked, and such a read keeps its thread
 
 | Option | Result |
 |---|---|
-| The design review's rule: when a file system blocks, list all its files as untested, and remove each only by its own read | Rejected by reasoning. It does not say when a file system blocks. If one file suffices, 60,000 healthy files on a hard disk are reported for 10 minutes, also after a spin-up |
+| The planned rule: when a file system blocks, list all its files as untested, and remove each only by its own read | Rejected by reasoning. It does not say when a file system blocks. If one file suffices, 60,000 healthy files on a hard disk are reported for 10 minutes, also after a spin-up |
 | A fixed number of concurrent tests, until 256 succeed in a row | Rejected by reasoning: too slow for a blocked disk, or too many seeks for a slow one |
 | A branching search: 16 reads, and 16 more for each that has not returned when the round has been quiet for 1 s | Built. It covers a file system on which over 1 in 16 files blocks, and otherwise dies out. But a disk with 4 reads per second that stalls once for 7 s got a read for each of its 120 files: 233 reads in place of 126, the longest 31.9 s, and the requests took 65 s in place of 38 |
 | The same, but a round without any return lists the rest as untested and pauses for 2 s, and the search ends when nothing is blocked | **Chosen.** 146 reads, the longest 9.6 s, and 42 s. The early entry starts the worker's 12 s, which buys the time for the pause |

@@ -26,9 +26,9 @@ worker has no code for it. The worker takes the monitor's lock once per 400 ms.
 `cep-core/src/monitor` has 895 lines without tests and the adapter for plain block lists, and 9 durations, of which one is
 a sum. The leader's part adds 122 lines, and the clock with its one duration 41.
 
-## Where the design was wrong
+## Where the first design was wrong
 
-The design was only reasoned. The worker's scenarios, the simulator and the fault scripts changed it as follows.
+The first design had not been tested. The worker's scenarios, the simulator and the fault scripts changed it as follows.
 
 | Design | Built | Why |
 |---|---|---|

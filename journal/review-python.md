@@ -26,8 +26,8 @@ released programs copy Zarr stores with them.
 
 ## Errors under zarr-python 2
 
-Choosing the base class by the installed zarr broke the documented `except OSError` wherever zarr 2 was merely installed, which no
-issue approves. It also returned fill values if zarr 2 was installed after `import cep`, as in a notebook.
+Choosing the base class by the installed zarr broke the documented `except OSError` wherever zarr 2 was merely installed, which was not
+intended. It also returned fill values if zarr 2 was installed after `import cep`, as in a notebook.
 
 | Option | Verdict |
 |---|---|
@@ -62,8 +62,8 @@ for fill values and the checks of plausibility and direction.
 | Test | Verdict |
 |---|---|
 | Scripts and tests that now pass `share_index` | Right: their files have no label, and the data and expected values are the same |
-| Descending bounds expect `ValueError` | Right, and approved |
+| Descending bounds expect `ValueError` | Right: the documented rule has changed |
 | `test_labels.py` to `test_shared_indexes.py` | As strict without a label, but it lost the comparison of attributes and vectors beside a counter. Restored |
 | `test_zarr_2_sees_an_os_error_only_for_an_absent_chunk` | It was not wrong. Restored; `on_error="return"` may return the `RuntimeError`, which zarr 2 raises |
-| `test_unselected_label_separates_steps`, `test_blocks_warn_only_of_selected_bytes` | As strict: the error comes earlier, and the second warning is the approved confirmation |
+| `test_unselected_label_separates_steps`, `test_blocks_warn_only_of_selected_bytes` | As strict: the error comes earlier, and the second warning is the new confirmation |
 | `loss_terminates_dask_workers.py` | Right: it closes its files only after all checks |
