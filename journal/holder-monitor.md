@@ -65,8 +65,7 @@ The first design had not been tested. The worker's scenarios, the simulator and 
 
 ## Limits
 
-- A holder that answers between two faults has ended the first. If its path then drops large packets, the 30 s count from
-  the next pull.
+- A holder that passes a test between two faults has ended the first. `review-detector.md` has the later changes and limits.
 - Bytes that a kernel delivers after its process has stopped count as an answer (seed 10,131 with streams).
 - A holder of which nothing arrives anywhere for 20 s is lost, even if it runs. At 6 kB/s and without admission control, the
   handshakes of 80 workers did that (seed 5,000,146).

@@ -19,8 +19,6 @@ pub const MAX_PULL_LEAF_COUNT: u64 = 1 << 14;
 pub const MAX_PULL_BLOCK_COUNT: usize = 256;
 /// The limit of the leaves of a pull that counts as a test: 8 KiB of data.
 pub const MAX_TEST_LEAF_COUNT: u64 = 32;
-/// The [`Pull::priority`] of large requests and of pinned copies, so that neither starves the other.
-pub const BULK_PRIORITY: u8 = 1;
 /// The limit of the unanswered pulls on one connection.
 pub const MAX_PENDING_PULL_COUNT: usize = 256;
 /// [`Absences::leaves`] ends once it has this many runs, so that it fits a frame. Pulls find the others.

@@ -10,7 +10,7 @@ use cep_core::monitor::BlockList;
 use cep_core::source_choice::{Source, SourceWait};
 use cep_layout::{NodeId, SegmentRecord};
 use cep_messages::catalog::RecordPage;
-use cep_messages::pull::{Absence, BULK_PRIORITY, BlockOutcome, BlockRequest, Pull};
+use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
 use cep_peer::internal::{Lane, Pool, Refusal, Response, list_sources, select_read_ahead};
 use cep_proof::{Block, ProofError, Tree};
 use cep_store::holder::{FetchBlocks, record_progress};
@@ -23,6 +23,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// How long one fetcher waits in all for bytes that their holder has yet to bind or test. Unlike a blocked
 /// file, those have no timeout at the holder.
 const MAX_UNTESTED_WAIT: Duration = Duration::from_secs(60);
+/// The priority of pinned copies: that of large requests.
+const COPY_PRIORITY: u8 = 1;
 
 /// A blocking client of the holders of one version.
 #[derive(Clone)]
@@ -143,7 +145,7 @@ impl FetchBlocks for BlockFetcher {
     ) -> Option<(NodeId, Vec<Bytes>)> {
         let last = blocks.last()?;
         let pull = Pull {
-            priority: BULK_PRIORITY,
+            priority: COPY_PRIORITY,
             read_ahead: select_read_ahead(&find_record(&self.records, last)?.extent, &last.leaves),
             ..Pull::new(self.records.version.id, blocks)
         };

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cep_messages::dispatch::{Rank, UploadLoad};
-use cep_messages::pull::{BULK_PRIORITY, Pull};
+use cep_messages::pull::Pull;
 use cep_transport::{RateLimiter, SharedStream};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -49,8 +49,6 @@ pub(super) struct TicketKey {
     priority: u8,
     rank: Option<Rank>,
     number: u64,
-    /// Whether it belongs to a pinned copy, which has no assignment and borrows `rank`.
-    is_copy: bool,
 }
 
 pub(super) struct SendQueue {
@@ -135,21 +133,12 @@ impl SendQueue {
     }
 
     pub fn create_key(&self, pull: &Pull) -> TicketKey {
-        let mut key = TicketKey {
+        TicketKey {
             is_transfer: !pull.is_test,
             priority: pull.priority,
             rank: pull.rank,
             number: self.key_count.fetch_add(1, Ordering::Relaxed),
-            is_copy: pull.priority == BULK_PRIORITY && pull.rank.is_none(),
-        };
-        // A copy shares the link with the oldest waiting assignment. Without a rank it would precede all.
-        if key.is_copy {
-            let state = self.state.lock();
-            let first = state.tickets.range(key..).find(|(other, _)| !other.is_copy);
-            let first = first.filter(|(other, _)| other.priority == key.priority);
-            key.rank = first.and_then(|(other, _)| other.rank);
         }
-        key
     }
 
     pub fn create_ticket(&self, socket: &SharedStream) -> Ticket<'_> {

@@ -9,12 +9,12 @@ import sys
 import time
 
 from record_harness import IS_CONTROL
-from recorder import MIB, Cluster, enter_namespaces, generate_bytes
+from recorder import MIB, Cluster, enter_namespaces, generate_bytes, get_parameter
 
-BYTES_PER_S = 400_000
+BYTES_PER_S, DATA_BYTES = get_parameter("BYTES_PER_S", 400_000), get_parameter("DATA_BYTES", 12 * MIB)
 
 enter_namespaces()
-cluster, data = Cluster(), generate_bytes(12 * MIB)
+cluster, data = Cluster(), generate_bytes(DATA_BYTES)
 cluster.add_holder("holder", f"--upload-limit={BYTES_PER_S}")
 cluster.add_holder("target")
 cluster.publish_parts("data@1", data, [("holder", 0, len(data))])

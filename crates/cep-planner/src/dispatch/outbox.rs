@@ -2,7 +2,6 @@
 
 use cep_layout::RangeSet;
 use cep_messages::dispatch::{Assignment, AssignmentId, Rank, Revocation, WorkerCommand};
-use cep_messages::pull::BULK_PRIORITY;
 use rustc_hash::FxHashMap;
 
 use crate::assignments::{self, ActiveAssignment, Piece};
@@ -61,7 +60,7 @@ impl Outbox {
             rank: Rank { term, order },
             // Both ends serve equal priorities in the order of issue. More classes let old
             // assignments starve.
-            priority: if draft.is_small { 0 } else { BULK_PRIORITY },
+            priority: u8::from(!draft.is_small),
             cells: collect_cells(&draft.pieces),
             source: sources
                 .next()
