@@ -72,6 +72,19 @@ The link model at scale `small`, makespan over the floor, before and after. A ti
 | `small-requests`, and their p99 wait | 1.05, 0.15 s | 1.06, 0.17 s |
 
 No seed differed by more than 0.02. On 16 seeds each of `mixed`, `hotspot` and the family, 4 and 8 first receivers had the medians of the former code: 1.05, 1.11 or 1.12, and 1.15.
+On the family's seeds 901 to 930, the median (1.12) and the p90 (1.89) are unchanged. Seed 916 went from 2.92 to 3.34. It throttles no node and has the same result with 1,000 first receivers,
+so the cause is another change between the two commits, which also include the new detector.
+
+Beside 8 bulk TCP flows on a holder's link of 100 Mbit/s, 16 workers got 37.7 Mbit/s in 3 of 3 runs of d4e35c2, and 37.6 in 2 of 2 with 64 first receivers. With 4 they got 36.4 to 37.7 in
+4 of 7 runs, 34.6 in one and 27.5 in two. I did not find the cause. A throttle would lower the number of connections, and so their share.
+## Simulator runs
+
+| Scenario | New seeds | Violations |
+|---|---|---|
+| Faults, final code | 50,000 | 0 |
+| Each of the 7 overload scenarios, before the last change of detached gates | 1,000 | 0 |
+| Faults and streams, during development | 30,000 and 50,000 each | 6, all with a throttle after an outage. Each led to a rule above, or passes since |
+
 ## Limits
 
 - At 4 kB/s, 4% of the simulator's seeds still stall for 120 s, and 0.5% at 6 kB/s. The holders' own handshakes take up to 6 s there, so workers pull directly before any node has attached,
