@@ -82,6 +82,7 @@ Beside 8 bulk TCP flows on a holder's link of 100 Mbit/s, 16 workers got 37.7 Mb
 | Scenario | New seeds | Violations |
 |---|---|---|
 | Faults, final code | 50,000 | 0 |
+| Streams, final code | 50,000 | 6 false reports, of which 5 were traced. 4 have no throttle. In 61,025,476 the receivers of a detached node only ping it or pull parts of cells, which the leader does not learn |
 | Each of the 7 overload scenarios, before the last change of detached gates | 1,000 | 0 |
 | Faults and streams, during development | 30,000 and 50,000 each | 6, all with a throttle after an outage. Each led to a rule above, or passes since |
 

@@ -176,6 +176,13 @@ fn seeds_with_rare_faults_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "NoFalseUnavailability"]
+fn throttled_holder_without_a_session_is_expected_to_be_reported() {
+    run_streams(61_025_476, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
 fn slow_holder_link_keeps_every_promise() {
     for seed in [5_000_061, 5_000_145, 5_000_164, 5_000_174, 5_000_193] {
         run_holder_link_seed(None, seed).unwrap_or_else(|violation| panic!("{violation}"));
