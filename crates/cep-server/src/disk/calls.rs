@@ -6,7 +6,7 @@
 use std::path::Path;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use cep_messages::pull::{Absence, BLOCKED_READ_THRESHOLD};
@@ -73,6 +73,8 @@ struct Call {
     /// When it was last seen to wait only for a core or in a queue, and last seen to wait for more.
     excused_at: Instant,
     waiting_at: Instant,
+    /// When it last caused a search for other blocked files.
+    searched_at: Option<Instant>,
 }
 
 impl Call {
@@ -118,6 +120,18 @@ fn is_runnable(thread: Pid) -> bool {
         text.rsplit_once(')')
             .is_some_and(|(_, fields)| fields.starts_with(" R"))
     })
+}
+
+/// One system call of a call.
+pub(super) struct StalledRead {
+    clock: Weak<CallClock>,
+    seen_at: Instant,
+}
+
+impl StalledRead {
+    pub fn has_returned(&self) -> bool {
+        (self.clock.upgrade()).is_none_or(|clock| clock.get_start_time() > self.seen_at)
+    }
 }
 
 /// The running calls of a holder.
@@ -229,6 +243,7 @@ impl Calls {
             registered_at: clock.get_start_time(),
             excused_at: clock.get_start_time(),
             waiting_at: clock.get_start_time(),
+            searched_at: None,
         };
         let mut table = self.0.lock();
         table.call_count += 1;
@@ -282,6 +297,32 @@ impl Calls {
             (Arc::ptr_eq(&call.lane, lane) || call.path.as_os_str() == path.as_os_str())
                 && call.is_blocked(now)
         })
+    }
+
+    /// Returns whether a refused read of `path` is to start a search. A blocked call starts only one,
+    /// however often its file is pulled.
+    pub fn take_search(&self, path: &Path) -> bool {
+        let (mut table, now) = (self.0.lock(), Instant::now());
+        let mut is_repeated = false;
+        for call in table.calls.values_mut() {
+            if call.path.as_os_str() == path.as_os_str() && call.is_blocked(now) {
+                is_repeated |= call.searched_at.replace(now) >= Some(call.waiting_at);
+            }
+        }
+        !is_repeated
+    }
+
+    /// Returns the system calls that are stalled now, on the files that `is_selected`.
+    pub fn list_stalled_reads(&self, is_selected: impl Fn(&Path) -> bool) -> Vec<StalledRead> {
+        let (table, now) = (self.0.lock(), Instant::now());
+        let calls = table.calls.values();
+        let stalled =
+            calls.filter(|call| call.get_age(now) >= STALL_THRESHOLD && is_selected(&call.path));
+        let describe = |call: &Call| StalledRead {
+            clock: Arc::downgrade(&call.clock),
+            seen_at: now,
+        };
+        stalled.map(describe).collect()
     }
 
     /// Returns the files that are untested, or that their own calls keep from being served.

@@ -207,7 +207,9 @@ impl DiskSource {
         };
         let result = self.read_from_file(pull, index, path.clone(), queue).await;
         result.unwrap_or_else(|reason| {
-            self.request_search(pull.version, path);
+            if self.calls.take_search(&path) {
+                self.request_search(pull.version, path);
+            }
             describe_absence(reason)
         })
     }
@@ -216,11 +218,12 @@ impl DiskSource {
         let (store, mounts) = (self.store.clone(), self.get_mounts(version));
         let file_system = mounts.find_mount(&origin);
         let search = file_system.search.clone();
-        search.request_search(&self.calls, origin, move || {
-            let mut files = store.list_file_samples(version);
-            files.retain(|file| Arc::ptr_eq(&mounts.find_mount(&file.path), &file_system));
-            files
-        });
+        search.request_search(
+            &self.calls,
+            origin,
+            move || store.list_file_samples(version),
+            move |path| Arc::ptr_eq(&mounts.find_mount(path), &file_system),
+        );
     }
 
     async fn read_from_file(

@@ -18,14 +18,39 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::calls::{Calls, Lane, STALL_THRESHOLD};
+use super::calls::{Calls, Lane, STALL_THRESHOLD, StalledRead};
 
 const BRANCHING_FACTOR: usize = 16;
-/// A round ends when none of its reads has returned for this long. It is also the pause between searches.
+/// A round ends when no read in it or ahead of it has returned for this long. It is also the pause between searches.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause after a round of which no read has returned. A disk that only spins up or resets would
 /// have to serve each further read afterwards.
 const STALL_PAUSE: Duration = Duration::from_secs(2);
+
+/// The reads of one round that have not returned, and the stalled ones that were ahead of them.
+struct Round {
+    reads: FuturesUnordered<JoinHandle<()>>,
+    earlier_reads: Vec<StalledRead>,
+    /// Whether a read has returned late. The others may then only be queued.
+    is_slow: bool,
+}
+
+impl Round {
+    /// Returns whether a read of the round, or an earlier one, returns within `duration`.
+    async fn wait_for_return(&mut self, duration: Duration) -> bool {
+        match timeout(duration, self.reads.next()).await {
+            Ok(result) => result.is_some(),
+            Err(_) => {
+                let returned = self
+                    .earlier_reads
+                    .extract_if(.., |read| read.has_returned());
+                let has_advanced = returned.count() > 0;
+                self.is_slow |= has_advanced;
+                has_advanced
+            }
+        }
+    }
+}
 
 /// The searches of one file system of a version, of which one runs at a time.
 #[derive(Default)]
@@ -42,12 +67,14 @@ struct SearchState {
 }
 
 impl Search {
-    /// Searches the result of `list_files`, now or after the running search, since `origin` is blocked.
+    /// Searches those results of `list_files` whose paths satisfy `contains_file`, now or after
+    /// the running search, since `origin` is blocked.
     pub fn request_search(
         self: &Arc<Self>,
         calls: &Calls,
         origin: Arc<Path>,
         list_files: impl Fn() -> Vec<FileSample> + Clone + Send + 'static,
+        contains_file: impl Fn(&Path) -> bool + Clone + Send + Sync + 'static,
     ) {
         let mut state = self.state.lock();
         state.next_origin = Some(origin);
@@ -58,9 +85,21 @@ impl Search {
         tokio::spawn(async move {
             while let Some(origin) = search.take_origin() {
                 let (list_files, start) = (list_files.clone(), origin.clone());
-                let files = run_blocking(move || order_files(list_files(), &start)).await;
+                let is_searched = contains_file.clone();
+                let files = run_blocking(move || {
+                    let mut files = list_files();
+                    files.retain(|file| is_searched(&file.path));
+                    order_files(files, &start)
+                })
+                .await;
                 search
-                    .read_files(&calls, &origin, files, FileSample::read_uncached)
+                    .read_files(
+                        &calls,
+                        &origin,
+                        files,
+                        &contains_file,
+                        FileSample::read_uncached,
+                    )
                     .await;
                 sleep(ROUND_TIMEOUT).await;
             }
@@ -77,11 +116,13 @@ impl Search {
     ///
     /// If no read of a round returns, or no thread is left, the whole file system may be blocked. The
     /// remaining files are then untested until their own reads return or block, or the search ends.
+    /// While the reads ahead of a round return, it is only queued, and starts no further one.
     async fn read_files(
         &self,
         calls: &Calls,
         origin: &Path,
         mut files: VecDeque<FileSample>,
+        contains_file: impl Fn(&Path) -> bool,
         read_file: impl Fn(&FileSample) + Clone + Send + 'static,
     ) {
         let is_blocked = || calls.has_blocked_call(origin, &self.lane);
@@ -89,7 +130,8 @@ impl Search {
         while round_size > 0 && !files.is_empty() && is_blocked() {
             let thread_count = calls.count_free_threads(&self.lane);
             let has_threads = thread_count >= BRANCHING_FACTOR;
-            let mut round: FuturesUnordered<_> = std::iter::from_fn(|| files.pop_front())
+            let earlier_reads = calls.list_stalled_reads(&contains_file);
+            let reads: FuturesUnordered<_> = std::iter::from_fn(|| files.pop_front())
                 .filter(|file| !calls.is_stalled(&file.path))
                 .take(if has_threads {
                     round_size.min(thread_count)
@@ -98,18 +140,36 @@ impl Search {
                 })
                 .map(|file| self.start_read(calls, file, read_file.clone()))
                 .collect();
-            let started_count = round.len();
-            while let Ok(Some(_)) = timeout(ROUND_TIMEOUT, round.next()).await {}
-            if round.len() == started_count && !files.is_empty() && is_blocked() {
+            let started_count = reads.len();
+            let mut round = Round {
+                reads,
+                earlier_reads,
+                is_slow: false,
+            };
+            while round.wait_for_return(ROUND_TIMEOUT).await && !round.is_slow {}
+            let is_silent = round.reads.len() == started_count && !round.is_slow;
+            if is_silent && !files.is_empty() && is_blocked() {
                 if untested_paths.is_empty() {
                     untested_paths.extend(files.iter().map(|file| file.path.clone()));
                     calls.set_untested(&untested_paths, true);
                 }
-                wait_while(is_blocked, STALL_PAUSE).await;
+                if started_count > 0 {
+                    round.is_slow = round.wait_for_return(STALL_PAUSE).await;
+                } else {
+                    wait_while(is_blocked, STALL_PAUSE).await;
+                }
+            }
+            if round.is_slow {
+                calls.set_untested(&std::mem::take(&mut untested_paths), false);
+                while round.wait_for_return(BLOCKED_READ_THRESHOLD).await {}
             }
             round_size = BRANCHING_FACTOR
                 * if has_threads {
-                    round.iter().filter(|read| !read.is_finished()).count()
+                    round
+                        .reads
+                        .iter()
+                        .filter(|read| !read.is_finished())
+                        .count()
                 } else {
                     1
                 };
@@ -226,7 +286,8 @@ mod tests {
         };
         let (search, mut listed_count) = (Search::default(), 0);
         let files = order_files(files.collect(), &origin);
-        let mut search = std::pin::pin!(search.read_files(&calls, &origin, files, read_file));
+        let mut search =
+            std::pin::pin!(search.read_files(&calls, &origin, files, |_| true, read_file));
         while timeout(STALL_THRESHOLD, &mut search).await.is_err() {
             listed_count = listed_count.max(count_listed());
         }
