@@ -1,18 +1,21 @@
 //! The holders' heartbeats and leases on one replica.
 //!
 //! The table is independent of Raft and of the planner. An old, empty or minority replica can only
-//! lack evidence, so its answers need no quorum.
+//! lack evidence, so its answers need no quorum. It also forwards a holder's list of absences to the
+//! receivers that are cut off from that holder.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cep_layout::NodeId;
+use cep_layout::{NodeId, VersionId};
 use cep_messages::liveness::{
-    LateNode, LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+    ForwardedList, LateNode, LivenessQuery, LivenessReply, MAX_FORWARDED_RUN_COUNT,
+    NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
 };
 use cep_messages::session::IDLE_TIMEOUT;
 use rustc_hash::FxHashMap;
 
-use crate::monitor::UNAVAILABLE_THRESHOLD;
+use crate::monitor::{SUSPICION_TIMEOUT, UNAVAILABLE_THRESHOLD};
 use crate::running_clock::RunningClock;
 
 /// A session closes after this much silence: a heartbeat interval, and time for a heartbeat to be
@@ -21,6 +24,19 @@ use crate::running_clock::RunningClock;
 pub const LEASE_TIMEOUT: Duration = Duration::from_secs(6);
 /// A heartbeat, or a tick of the table, is overdue at this age.
 const OVERDUE_AGE: Duration = NODE_HEARTBEAT_INTERVAL.saturating_mul(2);
+
+/// The limit of the versions of one node whose lists are forwarded.
+const MAX_LIST_COUNT: usize = 16;
+/// The limit of the runs of all lists in one reply.
+const MAX_REPLY_RUN_COUNT: usize = 64 * MAX_FORWARDED_RUN_COUNT;
+
+/// A list of absences that receivers have recently needed.
+#[derive(Default)]
+struct NeededList {
+    needed_at: Duration,
+    requested_at: Option<Duration>,
+    list: Option<ForwardedList>,
+}
 
 #[derive(Default)]
 struct Entry {
@@ -31,6 +47,7 @@ struct Entry {
     /// The running time of that.
     lease_start: Duration,
     absence_revision: Option<u32>,
+    lists: BTreeMap<VersionId, NeededList>,
 }
 
 pub struct HeartbeatTable {
@@ -67,6 +84,61 @@ impl HeartbeatTable {
         for &node in nodes {
             self.renew_lease(now, node, now);
         }
+    }
+
+    /// Records the [`LivenessQuery::needed_lists`] of a receiver.
+    pub fn handle_needed_lists(&mut self, now: Duration, keys: &[(NodeId, VersionId)]) {
+        for (node, version) in keys {
+            if let Some(Entry { lists, .. }) = self.entries.get_mut(node)
+                && (lists.len() < MAX_LIST_COUNT || lists.contains_key(version))
+            {
+                lists.entry(*version).or_default().needed_at = now;
+            }
+        }
+    }
+
+    /// Returns the versions whose lists `node` is to send: those needed since their last request.
+    pub fn take_list_requests(&mut self, now: Duration, node: NodeId) -> Vec<VersionId> {
+        let Some(Entry { lists, .. }) = self.entries.get_mut(&node) else {
+            return Vec::new();
+        };
+        lists.retain(|_, needed| now < needed.needed_at + SUSPICION_TIMEOUT);
+        let due = lists
+            .iter_mut()
+            .filter(|(_, needed)| needed.requested_at < Some(needed.needed_at));
+        let take_request = |(&version, needed): (_, &mut NeededList)| {
+            needed.requested_at = Some(now);
+            version
+        };
+        due.map(take_request).collect()
+    }
+
+    /// `node` has answered a request of [`Self::take_list_requests`].
+    pub fn handle_list(&mut self, node: NodeId, list: ForwardedList) {
+        let entry = self.entries.get_mut(&node);
+        if let Some(needed) = entry.and_then(|entry| entry.lists.get_mut(&list.version))
+            && Some(list.requested_at) <= needed.requested_at
+            && list.absences.count_runs() <= MAX_FORWARDED_RUN_COUNT
+        {
+            needed.list = Some(list);
+        }
+    }
+
+    /// Returns the `needed_lists` of `query` that have the revision of their node's last heartbeat.
+    fn collect_lists(&self, now: Duration, query: &LivenessQuery) -> Vec<(NodeId, ForwardedList)> {
+        let find_list = |&(node, version)| {
+            let entry = self.entries.get(&node)?;
+            let mut list = entry.lists.get(&version)?.list.clone()?;
+            let age = now.saturating_sub(list.requested_at);
+            list.requested_at = query.sent_at.checked_sub(age)?;
+            (list.absences.revision == entry.absence_revision).then_some((node, list))
+        };
+        let (lists, mut run_count) = (query.needed_lists.iter().filter_map(find_list), 0);
+        let lists = lists.take_while(|(_, list)| {
+            run_count += list.absences.count_runs();
+            run_count <= MAX_REPLY_RUN_COUNT
+        });
+        lists.collect()
     }
 
     fn renew_lease(&mut self, now: Duration, node: NodeId, renewed_at: Duration) -> &mut Entry {
@@ -116,6 +188,7 @@ impl HeartbeatTable {
             heartbeat_age: Duration::ZERO,
             late_nodes: Vec::new(),
             revisions: Vec::new(),
+            lists: self.collect_lists(now, query),
         };
         let unknown = Entry::default();
         for &node in &query.watched_nodes {
@@ -171,7 +244,7 @@ mod tests {
             sent_at: Duration::ZERO,
             watched_nodes: [1, 2, 3].map(NodeId).into(),
             heard_nodes: Vec::new(),
-            needs_revisions: false,
+            ..LivenessQuery::default()
         }
     }
 
@@ -204,6 +277,38 @@ mod tests {
             list_late_nodes(&table, 10),
             [(1, Some(6), Some(0)), (3, None, None)]
         );
+    }
+
+    #[test]
+    fn list_is_forwarded_with_its_age_until_the_revision_changes() {
+        let (mut table, node, version) = (create_table(), NodeId(1), VersionId(5));
+        let query = LivenessQuery {
+            sent_at: seconds(100),
+            needed_lists: vec![(node, version)],
+            ..create_query()
+        };
+        let create_list = |time_s| ForwardedList {
+            version,
+            requested_at: seconds(time_s),
+            absences: Default::default(),
+        };
+        table.handle_heartbeat(seconds(10), create_heartbeat(1, 10));
+        table.handle_needed_lists(seconds(10), &query.needed_lists);
+        assert_eq!(table.take_list_requests(seconds(11), node), [version]);
+        assert_eq!(table.take_list_requests(seconds(12), node), []);
+
+        table.handle_list(node, create_list(11));
+        assert_eq!(
+            table.answer_query(seconds(13), &query).lists,
+            [(node, create_list(98))]
+        );
+
+        let heartbeat = NodeHeartbeat {
+            absence_revision: Some(1),
+            ..create_heartbeat(1, 13)
+        };
+        table.handle_heartbeat(seconds(13), heartbeat);
+        assert_eq!(table.answer_query(seconds(13), &query).lists, []);
     }
 
     #[test]

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use cep_layout::NodeId;
+use cep_layout::{NodeId, VersionId};
 use serde::{Deserialize, Serialize};
+
+use crate::pull::Absences;
 
 /// The interval of a holder's heartbeats.
 pub const NODE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -11,6 +13,9 @@ pub const NODE_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub const PATH_TIMEOUT: Duration = Duration::from_secs(8);
 /// The limit of the nodes that one receiver watches.
 pub const MAX_WATCHED_NODE_COUNT: usize = 1 << 16;
+
+/// The limit of the runs in a [`ForwardedList`], which shares its connection with heartbeats.
+pub const MAX_FORWARDED_RUN_COUNT: usize = 1 << 10;
 
 /// From a holder to a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +41,8 @@ pub struct LivenessQuery {
     pub heard_nodes: Vec<NodeId>,
     /// Whether the receiver lacks a leader, or a holder that the leader's list of lost cells may count.
     pub needs_revisions: bool,
+    /// The lists of absences that the receiver cannot fetch itself. A later reply has them.
+    pub needed_lists: Vec<(NodeId, VersionId)>,
 }
 
 /// From a replica to a receiver. Ages are measured after `sent_at`, so a delay of the query or of
@@ -51,6 +58,17 @@ pub struct LivenessReply {
     pub late_nodes: Vec<(NodeId, LateNode)>,
     /// If the query `needs_revisions`, the watched nodes with an `absence_revision` in a timely heartbeat.
     pub revisions: Vec<(NodeId, u32)>,
+    /// Those of the `needed_lists` that the replica has.
+    pub lists: Vec<(NodeId, ForwardedList)>,
+}
+
+/// A holder's list of absences on its way through a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedList {
+    pub version: VersionId,
+    /// The holder made the list after this time, which is on the clock of the message's recipient.
+    pub requested_at: Duration,
+    pub absences: Absences,
 }
 
 /// What a replica knows of a holder without a timely heartbeat.

@@ -112,6 +112,12 @@ pub struct Absences {
 }
 
 impl Absences {
+    /// Returns the runs of segments and of leaves. An entry without any counts as one.
+    pub fn count_runs(&self) -> usize {
+        let sets = (self.segments.values()).chain(self.leaves.iter().map(|(.., leaves)| leaves));
+        sets.map(|set| set.ranges().len().max(1)).sum()
+    }
+
     /// Returns whether the holder may lack further leaves.
     pub fn is_truncated(&self) -> bool {
         let run_counts = self.leaves.iter().map(|(.., leaves)| leaves.ranges().len());

@@ -18,7 +18,7 @@ use crate::cache::{CacheCommand, CacheReport};
 use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::epoch::Epoch;
-use crate::liveness::{LivenessQuery, LivenessReply, NodeHeartbeat};
+use crate::liveness::{ForwardedList, LivenessQuery, LivenessReply, NodeHeartbeat};
 use crate::revocation::Revocations;
 
 /// The largest frame on a session connection.
@@ -54,6 +54,8 @@ pub enum ToScheduler {
     Report(SessionKey, Report),
     /// Needs no session, and any replica accepts it.
     NodeHeartbeat(NodeHeartbeat),
+    /// Answers a [`FromScheduler::ListAbsences`], unless the list has too many runs.
+    Absences(ForwardedList),
     /// Any replica answers it with a [`FromScheduler::Liveness`].
     QueryLiveness(SessionKey, LivenessQuery),
     /// Ends a session, a series of liveness queries, or the [cancellable](Call::is_cancellable) call
@@ -77,6 +79,11 @@ pub enum FromScheduler {
     Liveness(SessionKey, LivenessReply),
     /// Answers a [`ToScheduler::NodeHeartbeat`].
     Clock(Duration),
+    /// Follows a [`ToScheduler::NodeHeartbeat`] if a receiver cannot fetch that list from the holder.
+    ListAbsences {
+        version: VersionId,
+        requested_at: Duration,
+    },
     /// Every revocation that the replica knows, on connecting and at each change.
     Revocations(Revocations),
     /// From the leader, on connecting and at each change, unless it is empty.

@@ -61,6 +61,7 @@ pub(super) fn start_heartbeats(
     let (sender, ticks) = watch::channel(Instant::now());
     let (replicas, mut closure) = (client.get_replicas(), ticks.clone());
     let monitor = Mutex::new(CpuMonitor::new());
+    let holder = server.clone();
     let get_heartbeat = Arc::new(move || {
         let ran_at = monitor.lock().find_busy_time().max(*ticks.borrow());
         (ran_at.elapsed() < SUSPICION_TIMEOUT).then(|| NodeHeartbeat {
@@ -77,7 +78,13 @@ pub(super) fn start_heartbeats(
         .map_err(describe)?;
     for index in 0..replicas.configured().len() {
         let (replicas, get_heartbeat) = (replicas.clone(), get_heartbeat.clone());
-        runtime.spawn(async move { replicas.send_heartbeats(index, &*get_heartbeat).await });
+        let holder = holder.clone();
+        runtime.spawn(async move {
+            let list_absences = |version| holder.list_absences(version);
+            replicas
+                .send_heartbeats(index, &*get_heartbeat, &list_absences)
+                .await
+        });
     }
     std::thread::Builder::new()
         .name("heartbeats".to_owned())

@@ -21,7 +21,7 @@ use std::time::Duration;
 use cep_layout::{NodeId, PeerId, VersionId};
 use cep_messages::cache::is_cache_peer;
 use cep_messages::dispatch::UploadLoad;
-use cep_messages::pull::{FromSource, ProbeReply, Pull};
+use cep_messages::pull::{Absences, FromSource, ProbeReply, Pull};
 use cep_session::PeerOptions;
 use cep_store::holder::HolderStore;
 use cep_transport::Endpoint;
@@ -145,6 +145,12 @@ impl RangeServer {
     /// Returns the holder's [`ProbeReply::absence_revision`].
     pub fn get_absence_revision(&self) -> Option<u32> {
         self.state.get_absence_revision()
+    }
+
+    /// Returns what the holder does not serve of `version`, or `None` if there is no holder yet.
+    pub async fn list_absences(&self, version: VersionId) -> Option<Absences> {
+        let (_, disk) = self.state.holder.get()?;
+        Some(disk.absences.list_absences(version).await)
     }
 
     /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.

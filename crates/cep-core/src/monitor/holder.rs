@@ -16,6 +16,8 @@ pub(super) struct AbsenceList {
     pub absences: Arc<Absences>,
     /// The real time at which `absences` was requested, unless the holder has failed since.
     pub valid_at: Option<Duration>,
+    /// The same for a list from a replica, of which a failure of this process's path says nothing.
+    pub forwarded_at: Option<Duration>,
     /// Whether the revision has changed, or a pull was refused, since the last request.
     pub has_changed: bool,
     requested_at: Option<Duration>,

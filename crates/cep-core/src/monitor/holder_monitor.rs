@@ -1,6 +1,6 @@
 //! Collects the evidence about all holders of one process, and queues the requests for more.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -69,6 +69,8 @@ pub struct HolderMonitor {
     query_sent_at: Duration,
     /// Whether a watch has needed the holders' revisions since the last query.
     needs_revisions: bool,
+    /// The lists that watches have needed since then, and whose holders do not answer this process.
+    pub(super) needed_lists: BTreeSet<(NodeId, VersionId)>,
     /// The running time of the last path timeout, which may be part of a partition.
     pub(super) path_timeout_at: Option<Duration>,
     pub(super) actions: VecDeque<MonitorAction>,
@@ -172,7 +174,7 @@ impl HolderMonitor {
     ) {
         let (holder, _) = self.get_holder(now, node);
         let list = holder.lists.entry(version).or_default();
-        if list.valid_at <= Some(requested_at) {
+        if list.valid_at.max(list.forwarded_at) <= Some(requested_at) {
             (list.valid_at, list.is_pending) = (Some(requested_at), false);
             if *list.absences != absences {
                 // The last test may have asked for leaves that the holder has now listed.
@@ -202,6 +204,17 @@ impl HolderMonitor {
         for &(node, revision) in &reply.revisions {
             if let Some(holder) = self.holders.get_mut(&node) {
                 holder.set_revision(Some(revision));
+            }
+        }
+        for (node, forwarded) in &reply.lists {
+            let (lists, requested_at) = (
+                &mut self.get_holder(now, *node).0.lists,
+                Some(forwarded.requested_at),
+            );
+            let list = lists.entry(forwarded.version).or_default();
+            if list.valid_at.max(list.forwarded_at) < requested_at {
+                (list.absences, list.forwarded_at) =
+                    (forwarded.absences.clone().into(), requested_at);
             }
         }
     }
@@ -238,6 +251,7 @@ impl HolderMonitor {
             watched_nodes: self.watched_nodes.clone(),
             heard_nodes,
             needs_revisions: std::mem::take(&mut self.needs_revisions),
+            needed_lists: Vec::from_iter(std::mem::take(&mut self.needed_lists)),
         };
         self.actions.push_back(MonitorAction::QueryLiveness(query));
     }

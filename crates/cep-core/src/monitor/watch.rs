@@ -344,7 +344,11 @@ impl AvailabilityWatch {
             let state = &monitor.holders[&node];
             let list = state.lists.get(&self.version);
             let mut claimed = holder.positions.intersect(&reported);
-            if is_recent(list.and_then(|list| list.valid_at), now, SUSPICION_TIMEOUT) {
+            if is_recent(
+                list.and_then(|list| list.valid_at.max(list.forwarded_at)),
+                now,
+                SUSPICION_TIMEOUT,
+            ) {
                 claimed = claimed.subtract(&holder.iter_absent(Absence::is_final).collect());
             }
             self.verdict.is_lost &=
@@ -397,11 +401,14 @@ impl AvailabilityWatch {
             {
                 monitor.request_ping(now, node, address);
             }
+            let is_listed = holder.absent.intersects(unsupported);
+            if holder.is_failing && (is_listed || holder.positions.intersects(&lost)) {
+                monitor.needed_lists.insert((node, version));
+            }
             let (state, time) = monitor.get_holder(now, node);
             if holder.is_failing && !state.accepts_requests(time) {
                 continue;
             }
-            let is_listed = holder.absent.intersects(unsupported);
             let is_doubted = !is_decisive && holder.positions.intersects(&doubted);
             let is_needed = holder.is_failing || holder.is_presumed || is_doubted || is_listed;
             let needs_list = state.take_list_request(time, version, is_needed, is_listed);

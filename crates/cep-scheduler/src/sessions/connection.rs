@@ -182,10 +182,21 @@ async fn read_messages(
                 if client.identity.role == Role::Node
                     && *node.get_or_insert(heartbeat.node) == heartbeat.node
                 {
-                    let time = liveness.handle_heartbeat(heartbeat);
+                    let (time, versions) = liveness.handle_heartbeat(heartbeat);
                     if heartbeat.needs_clock {
                         client.send(FromScheduler::Clock(time));
                     }
+                    for version in versions {
+                        client.send(FromScheduler::ListAbsences {
+                            version,
+                            requested_at: time,
+                        });
+                    }
+                }
+            }
+            ToScheduler::Absences(list) => {
+                if let Some(node) = node.filter(|_| client.identity.role == Role::Node) {
+                    liveness.handle_list(node, list);
                 }
             }
             ToScheduler::QueryLiveness(key, query) => {

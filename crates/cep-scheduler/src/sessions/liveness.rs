@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::heartbeats::HeartbeatTable;
-use cep_layout::NodeId;
+use cep_layout::{NodeId, VersionId};
 use cep_messages::liveness::{
-    LivenessQuery, LivenessReply, MAX_WATCHED_NODE_COUNT, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+    ForwardedList, LivenessQuery, LivenessReply, MAX_WATCHED_NODE_COUNT, NODE_HEARTBEAT_INTERVAL,
+    NodeHeartbeat,
 };
 use cep_messages::session::SessionKey;
 use parking_lot::RwLock;
@@ -41,11 +42,15 @@ impl Liveness {
         liveness
     }
 
-    /// Returns the table's clock.
-    pub fn handle_heartbeat(&self, heartbeat: NodeHeartbeat) -> Duration {
-        let now = self.origin.elapsed();
-        self.table.write().handle_heartbeat(now, heartbeat);
-        now
+    /// Returns the table's clock, and the versions whose lists of absences the node is to send.
+    pub fn handle_heartbeat(&self, heartbeat: NodeHeartbeat) -> (Duration, Vec<VersionId>) {
+        let (now, mut table) = (self.origin.elapsed(), self.table.write());
+        table.handle_heartbeat(now, heartbeat);
+        (now, table.take_list_requests(now, heartbeat.node))
+    }
+
+    pub fn handle_list(&self, node: NodeId, list: ForwardedList) {
+        self.table.write().handle_list(node, list);
     }
 
     pub fn is_lease_expired(&self, node: Option<NodeId>) -> bool {
@@ -64,6 +69,9 @@ impl Liveness {
         let now = self.origin.elapsed();
         if !query.heard_nodes.is_empty() {
             (self.table.write()).handle_heard_nodes(now, &query.heard_nodes);
+        }
+        if !query.needed_lists.is_empty() {
+            (self.table.write()).handle_needed_lists(now, &query.needed_lists);
         }
         self.table.read().answer_query(now, query)
     }
@@ -91,7 +99,7 @@ impl Watches {
         let nodes = self.nodes.entry(key).or_default();
         nodes.append(&mut query.watched_nodes);
         query.watched_nodes.clone_from(nodes);
-        let node_count = nodes.len().max(query.heard_nodes.len());
+        let node_count = (nodes.len().max(query.heard_nodes.len())).max(query.needed_lists.len());
         let total_count = self.total_node_count + WATCH_OVERHEAD_COUNT * self.nodes.len();
         if node_count > MAX_WATCHED_NODE_COUNT || total_count > MAX_TOTAL_NODE_COUNT {
             return Err(io::Error::other(format!(

@@ -180,7 +180,7 @@ impl Link {
                 FromScheduler::Notice(key, notice) => {
                     self.deliver(key, SessionInput::Notice(notice))
                 }
-                FromScheduler::Clock(_) => {}
+                FromScheduler::Clock(_) | FromScheduler::ListAbsences { .. } => {}
             }
         }
     }

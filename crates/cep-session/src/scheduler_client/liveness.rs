@@ -4,11 +4,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cep_layout::VersionId;
 use cep_messages::liveness::{
-    LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+    ForwardedList, LivenessQuery, LivenessReply, MAX_FORWARDED_RUN_COUNT, NODE_HEARTBEAT_INTERVAL,
+    NodeHeartbeat,
 };
+use cep_messages::pull::Absences;
 use cep_messages::session::{FromScheduler, ToScheduler};
 use cep_transport::{Connection, Error};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
@@ -55,6 +60,7 @@ impl LivenessWatcher {
                 watched_nodes: query.watched_nodes[sent_count..].to_vec(),
                 heard_nodes: query.heard_nodes.clone(),
                 needs_revisions: query.needs_revisions,
+                needed_lists: query.needed_lists.clone(),
             };
             link.send(ToScheduler::QueryLiveness(channel.key, increment));
             self.watches.push((channel, query.watched_nodes.len()));
@@ -69,15 +75,19 @@ impl SchedulerClient {
 }
 
 impl ReplicaAddresses {
-    /// Keeps a connection to replica `index`, and sends it what `get_heartbeat` returns.
-    pub async fn send_heartbeats(
+    /// Keeps a connection to replica `index`, and sends it what `get_heartbeat` returns, and
+    /// the results of `list_absences` that it asks for.
+    pub async fn send_heartbeats<F: Future<Output = Option<Absences>>>(
         &self,
         index: usize,
         get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
+        list_absences: &impl Fn(VersionId) -> F,
     ) -> Infallible {
         loop {
             let mut announcements = self.watch_announcements();
-            let Err(error) = self.run_heartbeat_connection(index, get_heartbeat).await;
+            let Err(error) = self
+                .run_heartbeat_connection(index, get_heartbeat, list_absences)
+                .await;
             let scheduler = &self.configured()[index];
             tracing::debug!("cannot send heartbeats to scheduler {scheduler}: {error}");
             // The node registers after an announcement. A replica that has had no heartbeat of it
@@ -87,10 +97,11 @@ impl ReplicaAddresses {
         }
     }
 
-    async fn run_heartbeat_connection(
+    async fn run_heartbeat_connection<F: Future<Output = Option<Absences>>>(
         &self,
         index: usize,
         get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
+        list_absences: &impl Fn(VersionId) -> F,
     ) -> Result<Infallible, Error> {
         let mut replica = self.connect(index).await?;
         let Connection { reader, writer, .. } = &mut replica.connection;
@@ -99,6 +110,7 @@ impl ReplicaAddresses {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut announced_epoch = None;
         let mut clock: Option<(Duration, Instant)> = None;
+        let mut lists = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
@@ -114,6 +126,11 @@ impl ReplicaAddresses {
                         writer.send(&ToScheduler::NodeHeartbeat(heartbeat)).await?;
                     }
                 }
+                Some(list) = lists.next() => {
+                    if let Some(list) = list {
+                        writer.send(&ToScheduler::Absences(list)).await?;
+                    }
+                }
                 () = &mut direct_path, if replica.is_tunneled => return Err(Error::Closed),
                 message = reader.read() => {
                     let message = message?;
@@ -123,6 +140,12 @@ impl ReplicaAddresses {
                     if let FromScheduler::Leadership(leadership) = &message {
                         self.known_epoch().handle_leadership(leadership);
                         announced_epoch = Some(leadership.epoch);
+                    }
+                    if let FromScheduler::ListAbsences { version, requested_at } = message {
+                        lists.push(async move {
+                            let absences = list_absences(version).await?;
+                            (absences.count_runs() <= MAX_FORWARDED_RUN_COUNT).then_some(ForwardedList { version, requested_at, absences })
+                        });
                     }
                     if let FromScheduler::Clock(time) = message {
                         // A heartbeat without a time is no evidence, so the first is repeated.

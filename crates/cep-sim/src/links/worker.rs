@@ -82,6 +82,7 @@ impl Receiver {
                         heartbeat_age: Duration::ZERO,
                         late_nodes: Vec::new(),
                         revisions: Vec::new(),
+                        lists: Vec::new(),
                     };
                     self.monitor.handle_liveness(now, &reply);
                 }
