@@ -39,6 +39,8 @@ advances, and `Untested` when the search ends. Otherwise a recovery could not be
 Half of each round follows the blocked file, since its reader needs those next, and half is spread over the version. A random sample alone
 misses 100 adjacent files among 60,000.
 
+A file that stays blocked on such a disk needed [two more rules](review-holder-and-pool.md#one-blocked-file-flooded-a-slow-disk).
+
 **Cost.** On hierarchical storage, a recall of over 5 s recalls 16 further files, and one of over 8 s up to 256 more.
 
 ## Threads

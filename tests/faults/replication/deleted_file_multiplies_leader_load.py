@@ -4,6 +4,7 @@ Trigger: a node holds 100 versions, a file of each is deleted, and it attaches t
 Expected: the packets per seal do not depend on the number of versions. CONTROL=1 deletes nothing.
 """
 
+import statistics
 import time
 from pathlib import Path
 
@@ -18,16 +19,19 @@ def count_packets():
 
 
 def count_packets_per_seal(label):
-    """Return the packets beyond those of an idle cluster, whose number depends on the duration."""
-    samples = [(time.monotonic(), count_packets())]
+    """Return the median of the packets beyond those of an idle cluster, whose number depends on the duration.
+
+    An election on a busy machine adds about 600 packets to one seal, whereas the bug adds some to each.
+    """
+    started_at, initial_count = time.monotonic(), count_packets()
     time.sleep(5)
-    samples.append((time.monotonic(), count_packets()))
+    idle_rate, packet_counts = (count_packets() - initial_count) / (time.monotonic() - started_at), []
     for index in range(SEAL_COUNT):
+        started_at, initial_count = time.monotonic(), count_packets()
         cluster.publish_file(f"{label}@v{index}", b"a", "other")
         time.sleep(1)
-    (idle_at, idle_count), (started_at, initial_count) = samples
-    expected_count = (initial_count - idle_count) * (time.monotonic() - started_at) / (started_at - idle_at)
-    return round((count_packets() - initial_count - expected_count) / SEAL_COUNT)
+        packet_counts.append(count_packets() - initial_count - idle_rate * (time.monotonic() - started_at))
+    return round(statistics.median(packet_counts))
 
 
 cluster = start_cluster("holder", "other")
