@@ -33,7 +33,7 @@ Slower disks remain an open issue (`very_slow_disk_repeats_reads.py`). No run ga
 
 | Time per read | Reads of other files, before and after | Remains |
 |---|---|---|
-| 0.6 s | Not measured; 75 | 27 of 80 files in 144 s |
+| 0.6 s | Not measured; 75 and 31 | 27 of 80 files in 144 s in one run, and all in 95 s in another |
 | 1.5 s | 576; 49 | 11 of 30 files in 135 s, and 9 without any blocked file. d4e35c2 got 6, with 16 reports |
 | 4 s | Not measured; 280 | The first round can miss the 3 s in which a return would show the queue. Temporary reports |
 
@@ -57,11 +57,12 @@ now takes the median, with the same limit. With the pause it measures 155, and o
 | 6,400 reads and 6,400 streams in 8 threads, half of those cancelled, and 300 further clients | Descriptors and threads were constant, and memory grew by 5 MB |
 | Then `fork`, restarts, two changes of address, and the end of the client that had created the pool | All bytes were right. The first read after a silent old address took 1.2 s |
 | A revoked credential on a pooled connection, beside another credential | Refused after 10 s; the other was not affected |
+| Two clusters with the same version name in one process | Each client got its own bytes |
 | `cep replicate` while one of two sources is paused, cut off or slowed, and while the only one restarts or moves | Each copy was complete and right |
 | 24 readers of blocked files beside readers of a healthy one, in one client | No error for the healthy file. One stream took 10.5 s in place of 0.3 s, and two small reads 2.4 s |
 | Readers of a disk with reads of 3 s beside a healthy stream | The first stream took 7.4 s. With a pool of its own it took 6.0 s, so the shared connection is not the main cause; not traced further |
 
-Not tried: cache fills from a slow replica, which use the same choice as direct reads; two clusters in one process; a long-lived Rust client.
+Not tried: cache fills from a slow replica, which use the same choice as direct reads; a long-lived Rust client.
 
 ## Changed tests
 
