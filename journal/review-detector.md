@@ -38,7 +38,7 @@ The reviewer wrote none of that code. All times are single runs of a debug build
 |---|---|---|---|---|
 | RD1 | P1 | Throttled, and one of two files is deleted or blocks. A queued worker fetched no list, and a worker with lost cells gets no slot | 25 of 32 reports were late or absent after 60 s; 19 of 32 after 45 s | All by 15.9 s; by 21.6 s |
 | RD2 | P1 | Throttled, the holder pauses, and the leader 7 s later. Only the leader's timeout applied, and each leader starts it again | 30.4 s | 24.7 s |
-| RD3 | P3 | A holder reaches no replica, and serves only requests of under 3 s, which send no liveness query. A worker that is cut off from it exits with 3 | | Open |
+| RD3 | P3 | A holder reaches no replica, and serves only requests of under 3 s, which send no liveness query. A worker that is cut off from it exits with 3 | Status 3 | [Status 4](lease-renewal.md) |
 | RD4 | P6 | A drain fills a holder's upload limit. The released version does the same | The download gets 2% of the rate | Open |
 | RD5 | P3 | A Python client sees a second outage of one holder. Its first query stated a reply from before its idle time, which renewed the dead holder's lease | `RetryError` at 24.8 s | `UnavailableError` |
 

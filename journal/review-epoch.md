@@ -19,7 +19,7 @@ The model missed it because its rebuild replaces all replicas but one, so no exc
 | `cep recover` refuses members whose configurations differ | Not built. Two spellings of one address would block the command in an emergency |
 
 The cost: if all members return from backups that precede the epoch, they wait for step 3 of the rebuild. Seed 1288 showed that. The model's check of progress
-now runs `cep recover` when a majority of the disks is in an earlier epoch, and still requires a minority to join by itself. Seeds 1,200 to 11,199 have no violation.
+now runs `cep recover` when a majority of the disks is in an earlier epoch, and still requires a minority to join by itself. A second model has read that change and accepted it: the command is step 3 of the documented rebuild. Seeds 1,200 to 11,199 have no violation.
 
 With an outdated configuration at another replica, a replaced machine still joins if it is emptied, if the latest epoch excludes its name, or if a member
 resolves its host name to it. Each needs an operator who has neither stopped that machine nor corrected that configuration.

@@ -236,6 +236,8 @@ pub enum FromSource {
     },
     ProbeReply(ProbeReply),
     Absences(Absences),
+    /// Precedes a response of a holder that has no session. The receiver renews that holder's lease.
+    RenewLease,
 }
 
 /// A source's answer to a probe, or to a ping.

@@ -162,6 +162,7 @@ async fn serve_store(
                 holder.address
             );
             cache.set_attached(false);
+            holder.server.record_detachment();
         }
     };
     tokio::select! {

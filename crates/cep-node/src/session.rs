@@ -59,6 +59,7 @@ impl Holder {
                 }
                 Some(SessionEvent::Detached) => {
                     self.cache.set_attached(false);
+                    self.server.record_detachment();
                     attachment = None;
                 }
                 Some(SessionEvent::Cache(command)) => self.cache.handle_command(command),

@@ -503,6 +503,15 @@ impl<'a> Responder<'a> {
             Stage::Waiting(_) => unreachable!("only a pull with its data is admitted"),
         };
         admission.set_sent_bytes(response.payload.len() as u64);
+        if pending.pull.node.is_some()
+            && matches!(
+                self.state.find_origin(pending.pull.source),
+                Origin::Holder(_)
+            )
+            && self.state.lease_renewal.take_request(now.into_std())
+        {
+            self.writer.queue(&FromSource::RenewLease)?;
+        }
         let message = FromSource::Blocks {
             id: pending.pull.id,
             blocks: response.headers,

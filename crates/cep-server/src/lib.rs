@@ -6,6 +6,7 @@ mod demand;
 mod disk;
 mod drain_meter;
 mod interface_meter;
+mod lease;
 mod listener;
 mod memory;
 mod origin;
@@ -32,6 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 use contention::Contention;
 pub use demand::Demand;
 use disk::DiskSource;
+use lease::LeaseRenewal;
 use memory::ServerMemory;
 pub use origin::{CacheOrigin, RelayOrigin};
 use send_queue::SendQueue;
@@ -52,6 +54,7 @@ struct ServerState {
     send_queue: SendQueue,
     contention: Contention,
     memory: ServerMemory,
+    lease_renewal: LeaseRenewal,
 }
 
 /// Where the blocks of a pull come from.
@@ -111,6 +114,7 @@ impl RangeServer {
             relays: Mutex::default(),
             contention: Contention::default(),
             memory: ServerMemory::new(),
+            lease_renewal: LeaseRenewal::new(),
             send_queue: SendQueue::new(options.upload_limit),
         });
         socket::select_congestion_control(&listener);
@@ -165,6 +169,11 @@ impl RangeServer {
             .retain(|_, relay| !std::ptr::addr_eq(Arc::as_ptr(relay), receiver));
     }
 
+    /// Handles the end of the node's session.
+    pub fn record_detachment(&self) {
+        self.state.lease_renewal.set_attached(false);
+    }
+
     pub fn get_upload_load(&self) -> UploadLoad {
         self.state.send_queue.get_load()
     }
@@ -181,6 +190,7 @@ impl RangeServer {
 
     /// Records that a leader has the holder's announcements, which show any version that it has lost.
     pub fn record_attachment(&self) {
+        self.state.lease_renewal.set_attached(true);
         if let Some((_, disk)) = self.state.holder.get() {
             disk.absences.record_attachment();
         }

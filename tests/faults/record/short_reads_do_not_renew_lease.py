@@ -1,4 +1,4 @@
-"""A holder that serves only short requests and reaches no scheduler loses its lease.
+"""A holder that serves only short requests and reaches no scheduler must keep its lease.
 
 Trigger: the only holder is cut off from the schedulers and from one worker. Other requests, of under 3 s, complete from it.
 Expected: that worker exits with 4, since the holder delivers bytes to others.

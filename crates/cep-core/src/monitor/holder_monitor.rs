@@ -219,6 +219,14 @@ impl HolderMonitor {
         }
     }
 
+    /// Tells the replicas that `node` has just answered.
+    pub fn renew_lease(&mut self, now: Duration, node: NodeId) {
+        let mut query = LivenessQuery::default();
+        (query.sent_at, query.heard_nodes) = (now, vec![node]);
+        query.watched_nodes.clone_from(&self.watched_nodes);
+        self.actions.push_back(MonitorAction::QueryLiveness(query));
+    }
+
     /// Pings `node`, unless it has just answered or been pinged.
     pub fn request_ping(&mut self, now: Duration, node: NodeId, address: SocketAddr) {
         let (holder, time) = self.get_holder(now, node);

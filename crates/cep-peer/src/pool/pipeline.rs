@@ -236,6 +236,7 @@ impl Pipeline {
                     outbox.push((recipient, Event::Referred(cache)));
                 }
             }
+            FromSource::RenewLease => {}
             FromSource::WrongNode { node, .. } => return Err(ProtocolError::WrongNode(node)),
             FromSource::ProbeReply(reply) if self.holder.is_some() && reply.node != self.holder => {
                 return Err(ProtocolError::WrongNode(reply.node));

@@ -283,6 +283,9 @@ impl PoolState {
         if let Some((message, payload)) = frame {
             use FromSource::{Blocks, Busy, Referred};
             is_response = matches!(message, Blocks { .. } | Busy { .. } | Referred { .. });
+            if let (FromSource::RenewLease, Some(node)) = (&message, key.source.holder) {
+                self.monitor.renew_lease(now, node);
+            }
             if !payload.is_empty() {
                 entry.delivered_at = now;
             }
