@@ -53,6 +53,9 @@ the queue of the link.
 assignment changed the download's rate from 6.6 to 7.0 kB/s of 400 kB/s, and from 119 to 156 kB/s of 8 MB/s. That change was reverted. A copy has
 4 MiB in flight, and the download's window probably shrinks to its minimum behind that queue. A fix must share bytes, and not pulls.
 
+**P7 is met only in most runs.** `probes_fill_slow_holder_link.py` requires 50% payload at 12 kB/s with a short queue. It had 55 to 59% in 11 of 13 runs,
+38% in one of 7 with these fixes, and 44% in one of 6 without them. All downloads completed in the run with 38%. The cause is not traced.
+
 With these fixes and the forwarding of lists, the monitor has about 950 lines, of which 750 are code. The target was 900.
 
 Not a broken promise, and as in the released version: a stream whose window covers its whole selection pulls it in no order. One had received
