@@ -67,3 +67,11 @@ for fill values and the checks of plausibility and direction.
 | `test_zarr_2_sees_an_os_error_only_for_an_absent_chunk` | It was not wrong. Restored; `on_error="return"` may return the `RuntimeError`, which zarr 2 raises |
 | `test_unselected_label_separates_steps`, `test_blocks_warn_only_of_selected_bytes` | As strict: the error comes earlier, and the second warning is the new confirmation |
 | `loss_terminates_dask_workers.py` | Right: it closes its files only after all checks |
+
+A second model read the three tests that this review changed itself (82e1271).
+
+| Test | Verdict |
+|---|---|
+| `test_exception_types_do_not_depend_on_imports`, now `test_only_the_filesystem_under_zarr_2_raises_no_os_error` | The old one was wrong: it required that no error be an `OSError` where zarr 2 is only installed, against the released documentation. The new one keeps its check under an imported zarr 2, and has eight cases in place of two |
+| `test_cat_ranges_reports_each_error_at_its_index` | As strict: the class and its name exclude every other error type |
+| `test_ranges_survive_pickling` | Weaker, since any subclass passed. It now compares the name too |

@@ -11,7 +11,7 @@ A report has three results for each group: verified, damaged or untested. Bytes 
 obtained is untested, and gives status 4. A drain does not hash its source: after its last pass it asks the holders what they know, which the target's pulls have made them find out.
 
 The retries take 15 s and a lease 20 s, so a holder that was killed just before the command would give status 4. Longer retries would delay every other failure, such as a full disk. The command
-instead waits for the lease only while a holder of an incomplete batch has no session. It takes the lease from the leader alone, not from every replica as a worker does.
+instead waits for the lease only while a holder of an incomplete batch has no session. It first took the lease from the leader alone, which [the review](review-copies.md) corrected.
 
 A file that has blocked for `--disk-timeout` is a fact, as it is for a download, and is listed as damaged.
 
@@ -34,7 +34,4 @@ damaged pinned copy. Two existing tests found that. The wait now applies to ever
 
 A scrub that had timed out also kept its copy's lock, and its path counted as blocked, after the operator had replaced the hung mount. A remount now abandons both.
 
-## Not traced
-
-`blocked_scrub_never_times_out.py` failed once, and its copy with a shorter limit six times at once, within seven minutes on a machine that others were loading: the scrub ended, and the drain did not. The same binary
-then passed 28 runs, and the next build, with the shared connection pool, 25. Only the drain needs fsync, so a stall of the machine's disk would explain it, but nothing recorded the disk at that time.
+The drain that did not end in `blocked_scrub_never_times_out.py` is traced in [the review](review-copies.md).

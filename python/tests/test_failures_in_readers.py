@@ -228,4 +228,5 @@ def test_ranges_survive_pickling(error_type: type[cep.RetryError]) -> None:
     ranges = [("a", 1, 2, "unreachable")]
     error = pickle.loads(pickle.dumps(error_type("message", ranges)))
     assert isinstance(error, error_type) and isinstance(error, OSError)
+    assert type(error).__name__ == error_type.__name__
     assert (str(error), error.ranges) == ("message", ranges)

@@ -102,7 +102,7 @@ pub(super) async fn execute_actions(
         let wake_at = requests.start_requests(&driver);
         tokio::select! {
             Some(action) = actions.recv() => match &action {
-                MonitorAction::QueryLiveness(query) => liveness.send_query(query),
+                MonitorAction::QueryLiveness(query) => _ = liveness.send_query(query),
                 &MonitorAction::Ping { node, .. } => requests.add_request(node, None, action),
                 &(MonitorAction::ListAbsences { node, version, .. }
                 | MonitorAction::Test(TestPull { node, version, .. })) => {

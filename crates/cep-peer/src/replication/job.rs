@@ -26,6 +26,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::leases::apply_renewals;
 use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
 use super::{Outcome, Progress, list_batches, list_nodes};
@@ -304,6 +305,7 @@ impl<'a> Job<'a> {
         let holders = BTreeSet::from_iter(holders.copied());
         let is_undecided = |entry: &NodeEntry| !entry.is_alive() && !entry.is_lease_expired;
         let deadline = Instant::now() + UNAVAILABLE_THRESHOLD + NODE_REFRESH_INTERVAL;
+        nodes = self.refresh_leases(&holders).await?;
         while Instant::now() < deadline
             && holders
                 .iter()
@@ -311,7 +313,7 @@ impl<'a> Job<'a> {
                 .any(is_undecided)
         {
             sleep(NODE_REFRESH_INTERVAL).await;
-            nodes = self.refresh_nodes().await?;
+            nodes = self.refresh_leases(&holders).await?;
         }
         stream::iter(incomplete)
             .map(Ok)
@@ -319,7 +321,19 @@ impl<'a> Job<'a> {
                 self.list_absences(batch, &nodes)
             })
             .await?;
-        self.refresh_nodes().await
+        self.refresh_leases(&holders).await
+    }
+
+    /// Like [`Self::refresh_nodes`], with the leases of `holders` at all replicas.
+    async fn refresh_leases(&self, holders: &BTreeSet<NodeId>) -> Result<Arc<NodeEntries>, Error> {
+        let mut nodes = self.refresh_nodes().await?;
+        apply_renewals(
+            self.client,
+            holders.iter().copied(),
+            Arc::make_mut(&mut nodes),
+        )
+        .await;
+        Ok(nodes)
     }
 
     async fn list_absences(&self, batch: &mut Batch<'_>, nodes: &NodeEntries) -> Result<(), Error> {

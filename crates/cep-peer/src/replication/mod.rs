@@ -5,6 +5,7 @@
 
 mod holdings;
 mod job;
+mod leases;
 mod outcome;
 mod retries;
 mod unrecorded;

@@ -142,9 +142,22 @@ pub(super) struct Calls(Arc<Mutex<CallTable>>);
 struct CallTable {
     calls: FxHashMap<u64, Call>,
     call_count: u64,
+    /// The number of calls that [`Calls::abandon_calls`] has forgotten.
+    abandoned_count: u64,
     disk_timeout: Duration,
     /// The files of blocked file systems for whose test no thread was left.
     untested_files: FxHashSet<Arc<Path>>,
+}
+
+impl CallTable {
+    /// Returns the strongest reason for which a call on `path` keeps that file from being served.
+    fn get_absence(&mut self, path: &Path) -> Option<Absence> {
+        let (calls, now) = (self.calls.values_mut(), Instant::now());
+        calls
+            .filter(|call| call.path.as_os_str() == path.as_os_str())
+            .filter_map(|call| call.get_absence(now, self.disk_timeout))
+            .max()
+    }
 }
 
 /// Removes a call when it returns, panics or is never started.
@@ -267,27 +280,24 @@ impl Calls {
         operation: impl Future<Output = T>,
     ) -> Result<T, Absence> {
         let (mut operation, started_at) = (pin!(operation), Instant::now());
+        let mut initial_count = None;
         loop {
-            if let Some(reason) = self.get_absence(path) {
+            let (absence, abandoned_count) = {
+                let mut table = self.0.lock();
+                (table.get_absence(path), table.abandoned_count)
+            };
+            // The operation may wait for an abandoned call, which would never count as blocked.
+            let is_outdated = *initial_count.get_or_insert(abandoned_count) != abandoned_count;
+            if let Some(reason) = absence.or(is_outdated.then_some(Absence::Untested)) {
                 return Err(reason);
             }
             if let Ok(result) = timeout(STALL_THRESHOLD, &mut operation).await {
                 return Ok(result);
             }
             if self.inspect_lane(lane, started_at) {
-                return Err(self.get_absence(path).unwrap_or(Absence::Untested));
+                return Err(self.0.lock().get_absence(path).unwrap_or(Absence::Untested));
             }
         }
-    }
-
-    /// Returns the strongest reason for which a call on `path` keeps that file from being served.
-    fn get_absence(&self, path: &Path) -> Option<Absence> {
-        let (table, now) = (&mut *self.0.lock(), Instant::now());
-        let calls = table.calls.values_mut();
-        calls
-            .filter(|call| call.path.as_os_str() == path.as_os_str())
-            .filter_map(|call| call.get_absence(now, table.disk_timeout))
-            .max()
     }
 
     /// Returns whether a call on `path`, or any call of `lane`, is blocked.
@@ -341,12 +351,18 @@ impl Calls {
     }
 
     /// Forgets the calls on the paths that `is_replaced`. They wait for a file that is no longer
-    /// there, so they may never return and say nothing about the new one.
+    /// there, so they may never return and say nothing about the new one. If there are any, all waits end
+    /// as [`Absence::Untested`], and their pulls are repeated.
     pub fn abandon_calls(&self, is_replaced: impl Fn(&Path) -> bool) {
-        let calls = &mut self.0.lock().calls;
-        for (_, call) in calls.extract_if(|_, call| is_replaced(&call.path)) {
+        let table = &mut *self.0.lock();
+        for (_, call) in table.calls.extract_if(|_, call| is_replaced(&call.path)) {
             call.lane.call_count.fetch_sub(1, Ordering::Relaxed);
+            table.abandoned_count += 1;
         }
+    }
+
+    pub fn get_abandoned_count(&self) -> u64 {
+        self.0.lock().abandoned_count
     }
 
     /// Lists the files at `paths` as untested, or ends that.

@@ -35,11 +35,14 @@ struct DeviceState {
 /// The queue of one device, and the task that starts its spans.
 pub(super) struct Device {
     state: Arc<DeviceState>,
+    /// [`Calls::get_abandoned_count`] at the start.
+    abandoned_count: u64,
     _task: AbortOnDropHandle<()>,
 }
 
 impl Device {
     pub fn start(store: Arc<HolderStore>, calls: Calls) -> Self {
+        let abandoned_count = calls.get_abandoned_count();
         let state = Arc::new(DeviceState {
             store,
             calls,
@@ -51,7 +54,13 @@ impl Device {
         Self {
             _task: AbortOnDropHandle::new(tokio::spawn(state.clone().start_spans())),
             state,
+            abandoned_count,
         }
+    }
+
+    /// Returns whether a span may belong to an abandoned call. Its reads would then wait forever.
+    pub fn is_outdated(&self) -> bool {
+        self.state.calls.get_abandoned_count() != self.abandoned_count
     }
 
     /// Waits until `block` has been read. The positions `read_ahead` are read with it.
@@ -69,10 +78,15 @@ impl Device {
             .lock()
             .add_read(inode, positions, read_ahead, waiter);
         state.change.notify_one();
-        let wait = state
-            .calls
-            .wait_unless_blocked(&state.lane, &path, completed);
-        wait.await.map(drop)
+        let read = async {
+            // The wait notices only the calls that are abandoned after its start.
+            if self.is_outdated() {
+                return Err(Absence::Untested);
+            }
+            let _ = completed.await;
+            Ok(())
+        };
+        (state.calls.wait_unless_blocked(&state.lane, &path, read)).await?
     }
 }
 

@@ -320,11 +320,12 @@ impl DiskSource {
 
     fn get_device(&self, id: u64) -> Arc<Device> {
         let start_device = || Arc::new(Device::start(self.store.clone(), self.calls.clone()));
-        self.devices
-            .lock()
-            .entry(id)
-            .or_insert_with(start_device)
-            .clone()
+        let mut devices = self.devices.lock();
+        let device = devices.entry(id).or_insert_with(start_device);
+        if device.is_outdated() {
+            *device = start_device();
+        }
+        device.clone()
     }
 }
 

@@ -48,8 +48,8 @@ impl LivenessWatcher {
     }
 
     /// Sends `query` to each replica that has a connection, without the watched nodes that an
-    /// earlier query has carried there.
-    pub fn send_query(&mut self, query: &LivenessQuery) {
+    /// earlier query has carried there. Returns the number of those replicas.
+    pub fn send_query(&mut self, query: &LivenessQuery) -> usize {
         let mut previous = std::mem::take(&mut self.watches);
         for link in &self.client.view.borrow().links {
             let mut existing = previous.extract_if(.., |(open, _)| Arc::ptr_eq(&open.link, link));
@@ -65,6 +65,7 @@ impl LivenessWatcher {
             link.send(ToScheduler::QueryLiveness(channel.key, increment));
             self.watches.push((channel, query.watched_nodes.len()));
         }
+        self.watches.len()
     }
 }
 

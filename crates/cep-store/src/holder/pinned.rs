@@ -77,7 +77,7 @@ pub struct StagedCopies {
 impl HolderStore {
     /// Checks the node's copies of the segments in `records`, and downloads each segment to which
     /// `sources` can add a group, and each of `shared_segments`. A group without a source stays
-    /// absent. `exclusive` is the guard of a lock that all callers share, and lasts as long as the
+    /// absent. So do those of earlier pinned copies, if space is lacking. `exclusive` is the guard of a lock that all callers share, and lasts as long as the
     /// result.
     pub fn stage_copies<F: FetchBlocks>(
         self: &Arc<Self>,
@@ -126,11 +126,22 @@ impl HolderStore {
             data_bytes += record.extent.byte_count();
         }
         if !staged.is_empty() {
-            check_free_space(
-                self.directory.root(),
-                "pinned copies",
-                data_bytes + tree_bytes,
-            )?;
+            let check_space = |data_bytes| {
+                check_free_space(
+                    self.directory.root(),
+                    "pinned copies",
+                    data_bytes + tree_bytes,
+                )
+            };
+            // A whole copy is preferred, since it displaces the incomplete ones.
+            if check_space(data_bytes).is_err() {
+                for segment in &mut staged.segments {
+                    let (version, id) = (records.version.id, segment.record.id);
+                    segment.absent_groups =
+                        self.find_pinned_groups(version, id, &staged.skipped_copies);
+                }
+                check_space(staged.count_bytes())?;
+            }
             staged.write_files(&download, written_bytes)?;
         }
         staged
@@ -141,7 +152,7 @@ impl HolderStore {
 }
 
 impl StagedCopies {
-    /// Returns the number of bytes that have been downloaded.
+    /// Returns the number of bytes outside the absent groups.
     pub fn count_bytes(&self) -> u64 {
         let count = |segment: &StagedSegment| {
             let (extent, absent) = (&segment.record.extent, segment.absent_groups.iter());
@@ -189,7 +200,7 @@ impl StagedCopies {
         Ok(segments.collect())
     }
 
-    /// Downloads the segments, syncs both files, and drops the segments of which nothing arrived.
+    /// Downloads the segments, drops those of which nothing arrived, and syncs the others.
     fn write_files<F: FetchBlocks>(
         &mut self,
         download: &Download<impl Fn() -> F + Sync>,
@@ -225,13 +236,17 @@ impl StagedCopies {
             .map(|(index, segment)| SegmentGroups {
                 index,
                 record: &segment.record,
-                groups: list_groups(&segment.record.extent),
+                groups: list_groups(&segment.record.extent).subtract(&segment.absent_groups),
             });
         for (index, groups) in download.pull_segments(segments, write_block)? {
-            self.segments[index].absent_groups = groups;
+            let absent_groups = &mut self.segments[index].absent_groups;
+            *absent_groups = absent_groups.union(&groups);
         }
         self.segments
             .retain(|segment| segment.absent_groups != list_groups(&segment.record.extent));
+        if self.is_empty() {
+            return Ok(());
+        }
         sync_file(&data_file).context("write", &data_path)?;
         Ok(sync_file(&trees_file).context("write", &trees_path)?)
     }

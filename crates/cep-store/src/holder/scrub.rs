@@ -8,7 +8,7 @@ mod recheck;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use cep_layout::{RangeSet, SegmentId, VersionId};
@@ -118,14 +118,14 @@ impl HolderStore {
         let checks = files.into_iter().map(|copies| {
             let (store, checked_bytes) = (self.clone(), checked_bytes.clone());
             let (path, durabilities) = (copies[0].bound.source.path.clone(), durabilities.clone());
-            let check: Check = Box::new(move || {
+            let check: Check = Box::new(move |is_syncing| {
                 // A blocked check must hold no lock.
                 let mut cache = std::mem::take(&mut *durabilities.lock());
                 copies
                     .iter()
                     .for_each(|copy| store.examine_file(version, copy, &mut cache));
                 *durabilities.lock() = cache;
-                let result = store.scrub_file(version, &copies, &checked_bytes);
+                let result = store.scrub_file(version, &copies, &checked_bytes, is_syncing);
                 result
                     .inspect_err(|error| tracing::warn!("{error}"))
                     .is_ok()
@@ -141,8 +141,13 @@ impl HolderStore {
         version: VersionId,
         copies: &[Arc<HeldSegment>],
         checked_bytes: &AtomicU64,
+        is_syncing: &AtomicBool,
     ) -> Result<(), HolderError> {
+        let source = &copies[0].bound.source;
+        let is_changed = source.read_fingerprint() != Some(source.fingerprint);
+        is_syncing.store(is_changed, Ordering::Release);
         let is_evicted = flush_source_file(copies)?;
+        is_syncing.store(false, Ordering::Release);
         for copy in copies {
             record_progress();
             let extent = &copy.bound.extent;
@@ -272,6 +277,24 @@ impl HolderStore {
         let held = self.get_version(version)?;
         let copies = held.iter_copies(segment);
         intersect_all(copies.map(|copy| self.get_group_states(copy, skipped).missing))
+    }
+
+    /// Returns the groups of `segment` that count in pinned copies without damage.
+    pub(super) fn find_pinned_groups(
+        &self,
+        version: VersionId,
+        segment: SegmentId,
+        skipped: &SkippedCopies,
+    ) -> RangeSet {
+        let held = self.get_version(version);
+        let copies = held.iter().flat_map(|held| held.iter_copies(segment));
+        copies
+            .filter(|copy| copy.is_pinned() && copy.is_intact() && !skipped.contains(copy))
+            .flat_map(|copy| {
+                list_groups(&copy.bound.extent)
+                    .subtract(&self.get_group_states(copy, skipped).uncounted)
+            })
+            .collect()
     }
 
     fn get_group_states(&self, copy: &HeldSegment, skipped: &SkippedCopies) -> GroupStates {

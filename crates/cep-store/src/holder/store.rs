@@ -147,8 +147,11 @@ impl HolderStore {
         }
     }
 
-    /// Announces and lists the segments in `files` as unserved, until the next call.
-    pub fn set_blocked_files(&self, files: FileAbsences) {
+    /// Announces and lists the segments in `files` as unserved, until the next call. So are those whose
+    /// scrub has timed out.
+    pub fn set_blocked_files(&self, mut files: FileAbsences) {
+        let timed_out = self.check_runner.list_timed_out_files().into_iter();
+        files.extend(timed_out.map(|path| (path.into(), Absence::TimedOut)));
         let files = Arc::new(files);
         let previous = std::mem::replace(&mut *self.blocked_files.lock(), files.clone());
         if previous != files {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -21,21 +22,37 @@ const THREAD_COUNT_FACTOR: usize = 16;
 /// With this many blocked threads, a run ends at its first timeout.
 const MAX_BLOCKED_THREAD_COUNT: usize = 256;
 
-/// The check of one file. It returns whether it has a result.
-pub(super) type Check = Box<dyn FnOnce() -> bool + Send>;
+/// The check of one file. It sets its argument during a sync, and returns whether it has a result.
+pub(super) type Check = Box<dyn FnOnce(&AtomicBool) -> bool + Send>;
+
+struct RunningCheck {
+    path: PathBuf,
+    /// The clock of its thread.
+    clock: ProgressClock,
+    /// A sync may write a whole file in one step, so its duration says nothing about the file's reads.
+    is_syncing: AtomicBool,
+}
+
+impl RunningCheck {
+    fn has_timed_out(&self, disk_timeout: Duration) -> bool {
+        !self.is_syncing.load(Ordering::Acquire) && self.clock.get_stall_duration() >= disk_timeout
+    }
+}
+
+type CheckList = Vec<Arc<RunningCheck>>;
 
 /// Runs the checks of all tasks of a node.
 pub(in crate::holder) struct CheckRunner {
     pub disk_timeout: Duration,
-    /// The file of each check that has timed out and has yet to return.
-    blocked_paths: Arc<Mutex<Vec<PathBuf>>>,
+    /// The checks that were given up, and have yet to return.
+    blocked_checks: Arc<Mutex<CheckList>>,
 }
 
 /// The state that the threads between two timeouts share.
 #[derive(Default)]
 struct Round {
     waiting: VecDeque<(PathBuf, Check)>,
-    running: Vec<PathBuf>,
+    running: CheckList,
     failed: Vec<PathBuf>,
     has_timed_out: bool,
 }
@@ -44,18 +61,26 @@ impl CheckRunner {
     pub fn new(disk_timeout: Duration) -> Self {
         Self {
             disk_timeout,
-            blocked_paths: Arc::default(),
+            blocked_checks: Arc::default(),
         }
     }
 
     /// Returns whether a check of the file at `path` has timed out, and is still blocked.
     pub fn has_timed_out(&self, path: &Path) -> bool {
-        self.blocked_paths.lock().iter().any(|other| other == path)
+        let checks = self.blocked_checks.lock();
+        (checks.iter()).any(|check| check.path == path && check.has_timed_out(self.disk_timeout))
+    }
+
+    /// Returns the files that [`Self::has_timed_out`].
+    pub fn list_timed_out_files(&self) -> Vec<PathBuf> {
+        let checks = self.blocked_checks.lock();
+        let checks = (checks.iter()).filter(|check| check.has_timed_out(self.disk_timeout));
+        checks.map(|check| check.path.clone()).collect()
     }
 
     /// Forgets the blocked checks of the paths that `is_replaced`. They say nothing about the new files.
     pub fn abandon_checks(&self, is_replaced: impl Fn(&Path) -> bool) {
-        self.blocked_paths.lock().retain(|path| !is_replaced(path));
+        (self.blocked_checks.lock()).retain(|check| !is_replaced(&check.path));
     }
 
     /// Returns the files without a result, each as [`Absence::TimedOut`] or [`Absence::Untested`].
@@ -66,12 +91,13 @@ impl CheckRunner {
         let (mut absences, mut thread_count) = (BTreeMap::new(), 1);
         while !checks.is_empty() && thread_count > 0 {
             let round = self.run_round(checks, thread_count);
-            absences.extend(
-                round
-                    .running
-                    .into_iter()
-                    .map(|path| (path, Absence::TimedOut)),
-            );
+            for check in round.running {
+                let absence = match check.has_timed_out(self.disk_timeout) {
+                    true => Absence::TimedOut,
+                    false => Absence::Untested,
+                };
+                absences.insert(check.path.clone(), absence);
+            }
             absences.extend(
                 round
                     .failed
@@ -80,7 +106,7 @@ impl CheckRunner {
             );
             checks = round.waiting;
             let spare_count =
-                MAX_BLOCKED_THREAD_COUNT.saturating_sub(self.blocked_paths.lock().len());
+                MAX_BLOCKED_THREAD_COUNT.saturating_sub(self.blocked_checks.lock().len());
             thread_count = spare_count.min(THREAD_COUNT_FACTOR * thread_count);
         }
         absences.extend(
@@ -98,20 +124,21 @@ impl CheckRunner {
             waiting,
             ..Round::default()
         }));
-        let (clock, (sender, end)) = (ProgressClock::start(), mpsc::channel::<()>());
-        let start_thread = |_: &usize| {
-            let (round, clock) = (round.clone(), clock.clone());
-            let (blocked_paths, sender) = (self.blocked_paths.clone(), sender.clone());
+        let clocks = Vec::from_iter((0..thread_count).map(|_| ProgressClock::start()));
+        let (sender, end) = mpsc::channel::<()>();
+        let start_thread = |&index: &usize| {
+            let (round, clock) = (round.clone(), clocks[index].clone());
+            let (blocked_checks, sender) = (self.blocked_checks.clone(), sender.clone());
             let thread = std::thread::Builder::new().name("scrub".to_owned());
             let run = move || {
-                clock.observe_steps(|| run_queue(&round, &blocked_paths));
+                clock.observe_steps(|| run_queue(&round, &blocked_checks));
                 drop(sender);
             };
             thread.spawn(run).is_ok()
         };
         if (0..thread_count).take_while(start_thread).count() == 0 {
             // The process is at its thread limit.
-            run_queue(&round, &self.blocked_paths);
+            run_queue(&round, &self.blocked_checks);
         }
         drop(sender);
         // Counting polls excludes the time for which the whole process was paused.
@@ -120,23 +147,22 @@ impl CheckRunner {
             && end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
         {
             record_progress();
-            stall_duration = clock
-                .get_stall_duration()
-                .min(stall_duration + POLL_INTERVAL);
+            let durations = clocks.iter().map(ProgressClock::get_stall_duration);
+            stall_duration = durations.fold(stall_duration + POLL_INTERVAL, Duration::min);
         }
         let mut round = round.lock();
         // A check that has panicked has no result.
         if stall_duration < self.disk_timeout {
             let running = std::mem::take(&mut round.running);
-            round.failed.extend(running);
+            (round.failed).extend(running.iter().map(|check| check.path.clone()));
         }
-        for path in &round.running {
+        for check in &round.running {
             tracing::warn!(
-                ?path,
+                path = ?check.path,
                 "the check of the file has been blocked for {:?}",
                 self.disk_timeout
             );
-            self.blocked_paths.lock().push(path.clone());
+            self.blocked_checks.lock().push(check.clone());
         }
         std::mem::replace(
             &mut round,
@@ -148,29 +174,28 @@ impl CheckRunner {
     }
 }
 
-fn run_queue(round: &Mutex<Round>, blocked_paths: &Mutex<Vec<PathBuf>>) {
+fn run_queue(round: &Mutex<Round>, blocked_checks: &Mutex<CheckList>) {
     let take_check = || {
         let mut round = round.lock();
         let (path, check) = round.waiting.pop_front()?;
-        round.running.push(path.clone());
+        let running = Arc::new(RunningCheck {
+            path,
+            clock: ProgressClock::get_current(),
+            is_syncing: AtomicBool::new(false),
+        });
+        round.running.push(running.clone());
         record_progress();
-        Some((path, check))
+        Some((running, check))
     };
-    while let Some((path, check)) = take_check() {
-        let has_result = check();
+    while let Some((running, check)) = take_check() {
+        let has_result = check(&running.is_syncing);
+        let is_other = |other: &Arc<RunningCheck>| !Arc::ptr_eq(other, &running);
         let mut round = round.lock();
         if round.has_timed_out {
-            return remove_path(&mut blocked_paths.lock(), &path);
+            return blocked_checks.lock().retain(is_other);
         }
-        remove_path(&mut round.running, &path);
-        round.failed.extend((!has_result).then_some(path));
-    }
-}
-
-/// Removes one occurrence of `path`. Two tasks may have checked one file at the same time.
-fn remove_path(paths: &mut Vec<PathBuf>, path: &Path) {
-    if let Some(index) = paths.iter().position(|other| other == path) {
-        paths.swap_remove(index);
+        round.running.retain(is_other);
+        (round.failed).extend((!has_result).then(|| running.path.clone()));
     }
 }
 
@@ -189,7 +214,7 @@ mod tests {
     ) -> [usize; 2] {
         let checks = (0..file_count).map(|index| {
             let gate = (index < blocked_count).then(|| gate.clone());
-            let check: Check = Box::new(move || {
+            let check: Check = Box::new(move |_| {
                 drop(gate.as_ref().map(|gate| gate.read()));
                 true
             });
@@ -202,6 +227,23 @@ mod tests {
                 .filter(|&&absence| absence == expected)
                 .count()
         })
+    }
+
+    #[test]
+    fn check_that_has_resumed_is_not_timed_out() {
+        let runner = CheckRunner::new(Duration::from_secs(1));
+        let (sender, steps) = mpsc::sync_channel(0);
+        let check: Check = Box::new(move |_| {
+            steps.iter().for_each(|()| record_progress());
+            true
+        });
+        runner.run_checks([("a".into(), check)].into());
+        assert_eq!(runner.list_timed_out_files(), [Path::new("a")]);
+
+        // The second step is received after the progress of the first is recorded.
+        (0..2).for_each(|_| sender.send(()).unwrap());
+
+        assert!(!runner.has_timed_out(Path::new("a")));
     }
 
     #[test]
@@ -219,7 +261,7 @@ mod tests {
             assert_eq!(runner.has_timed_out(Path::new("0")), blocked_count > 0);
             assert_eq!(run_checks(&runner, &gate, 0, 300), [0, 0]);
             drop(guard);
-            while !runner.blocked_paths.lock().is_empty() {
+            while !runner.blocked_checks.lock().is_empty() {
                 std::thread::sleep(POLL_INTERVAL);
             }
         }
