@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cep_messages::dispatch::{ThrottledSource, WorkerReport};
 
+use super::window::STARVED_TIMER_DELAY;
 use super::{Action, Worker};
 use crate::monitor::SUSPICION_TIMEOUT;
 
@@ -16,8 +17,6 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 /// nodes behind one link each keep one receiver, and the sum of those windows is that link's queue.
 const CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(500);
 pub(super) const CONGESTED_PULL_BYTES: u64 = 4 << 10;
-/// A worker whose timers are this late on average causes its late answers itself.
-const STARVED_TIMER_DELAY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(super) struct ThrottledSources {
@@ -76,6 +75,7 @@ impl Worker {
         self.leader.queued_nodes = nodes.collect();
         self.leave_queued_sources(now);
         let mut addresses = self.sources.take_late(now);
+        // A starved worker causes its late answers itself.
         let is_reported = self.reporter.is_synchronized() && self.timer_delay < STARVED_TIMER_DELAY;
         if is_reported && std::mem::take(&mut self.throttled.is_inherited) {
             let responsive = self

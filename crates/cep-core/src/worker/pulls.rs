@@ -120,6 +120,7 @@ impl Worker {
     ) -> Option<u64> {
         let assigned = &self.assignments.get(&key)?.sources[source_index];
         let (address, node) = (assigned.address, assigned.node);
+        let limits = node.map_or(limits.adapt_to_relay(), |_| limits);
         if assigned.pending.is_empty()
             || self.throttled.is_queued(address)
             || self.has_late_pull(address, node.is_some())

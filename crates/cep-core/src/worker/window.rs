@@ -39,6 +39,12 @@ const PULLS_PER_WINDOW: u64 = 5;
 /// Pulls are twice as large while timers are this late on average. The process then waits for a
 /// core, and CPU time limits it more than the schedule does. See `journal/worker-cpu.md`.
 const BUSY_TIMER_DELAY: Duration = Duration::from_millis(3);
+/// A process whose timers are this late on average is starved. Its low rate then says nothing about
+/// its link, and the small pulls that suit that rate would multiply its CPU time. Each pull from a
+/// relay therefore has the bytes of one second, up to the limit below. That rate may come from relays
+/// alone, so it says nothing about a holder's link. See `journal/cpu-starvation.md`.
+pub(super) const STARVED_TIMER_DELAY: Duration = Duration::from_millis(25);
+const MAX_STARVED_PULL_BYTES: u64 = 256 << 10;
 /// A pull stops counting toward the receiver's window after this many mean round trips, and no
 /// sooner than this age. Its source is then slow or stalled, and others should get the link.
 const OVERDUE_ROUND_TRIPS: u32 = 5;
@@ -61,6 +67,7 @@ pub fn get_queue_extension(bytes_per_s: u64) -> Duration {
 pub struct PullLimits {
     window_bytes: u64,
     pub pull_bytes: u64,
+    min_relay_pull_bytes: u64,
 }
 
 impl PullLimits {
@@ -81,10 +88,21 @@ impl PullLimits {
         if timer_delay > BUSY_TIMER_DELAY && !is_slow {
             pull_bytes *= 2;
         }
+        let starved_pull_bytes = match timer_delay >= STARVED_TIMER_DELAY {
+            true => bytes_per_s.clamp(1, MAX_STARVED_PULL_BYTES),
+            false => 1,
+        };
         Self {
-            window_bytes: base_bytes + recent_bytes,
+            window_bytes: (base_bytes + recent_bytes).max(2 * starved_pull_bytes),
             pull_bytes: 1 << pull_bytes.min(MAX_PULL_BYTES).ilog2(),
+            min_relay_pull_bytes: 1 << starved_pull_bytes.ilog2(),
         }
+    }
+
+    /// Returns the limits for a source that is a relay.
+    pub fn adapt_to_relay(mut self) -> Self {
+        self.pull_bytes = self.pull_bytes.max(self.min_relay_pull_bytes);
+        self
     }
 
     /// Returns the part of the receiver's window that its active and deferred pulls leave free.
@@ -199,6 +217,19 @@ mod tests {
         assert_eq!(get_pull_bytes(200_000, 4_000_000, 10), 64 << 10);
         assert_eq!(get_pull_bytes(10_000, 200_000, 10), SLOW_PULL_BYTES);
         assert_eq!(get_pull_bytes(u64::MAX, u64::MAX, 10), MAX_PULL_BYTES);
+    }
+
+    #[test]
+    fn starved_process_pulls_the_bytes_of_one_second_from_a_relay() {
+        let get_sizes = |recent_bytes, bytes_per_s| {
+            let limits = PullLimits::new(recent_bytes, bytes_per_s, STARVED_TIMER_DELAY);
+            let relay_pull_bytes = limits.adapt_to_relay().pull_bytes;
+            [limits.pull_bytes, relay_pull_bytes, limits.window_bytes].map(|bytes| bytes >> 10)
+        };
+        assert_eq!(get_sizes(0, 1_000), [8, 8, 32]);
+        assert_eq!(get_sizes(0, 64 << 10), [8, 64, 128]);
+        assert_eq!(get_sizes(0, 4_000_000), [32, 256, 512]);
+        assert_eq!(get_sizes(10 << 20, 16_000_000)[1], 1024);
     }
 
     #[test]
