@@ -1,14 +1,23 @@
 //! Measures waits in the running time of this process, so that its own pause causes no timeout.
 
 use std::pin::pin;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 /// The interval at which a waiting stopwatch is read.
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 /// The time between two readings beyond this is a pause.
 const MAX_READ_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the next multiple of [`READ_INTERVAL`] since an origin that the whole process shares, so
+/// that its periodic checks need one wake-up together. See `journal/cpu-starvation.md`.
+pub fn get_next_tick() -> Instant {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(|| std::time::Instant::now().into());
+    let interval_count = ORIGIN.elapsed().div_duration_f64(READ_INTERVAL) as u32;
+    *ORIGIN + READ_INTERVAL * (interval_count + 1)
+}
 
 /// Counts time only while it is read at least every [`MAX_READ_INTERVAL`].
 pub struct Stopwatch {
@@ -37,7 +46,8 @@ impl Stopwatch {
         let mut future = pin!(future);
         loop {
             let remaining = limit.saturating_sub(self.read_elapsed());
-            match timeout(remaining.min(READ_INTERVAL), &mut future).await {
+            let deadline = get_next_tick().min(self.read_at + remaining.min(READ_INTERVAL));
+            match timeout_at(deadline, &mut future).await {
                 Err(_) if !remaining.is_zero() => {}
                 result => return result.ok(),
             }
@@ -60,4 +70,14 @@ async fn pause_does_not_use_up_a_limit() {
             .await,
         None
     );
+}
+
+#[tokio::test]
+async fn waits_that_start_at_different_times_share_a_tick() {
+    let first_tick = get_next_tick();
+    tokio::time::sleep(Duration::from_millis(10)).await;
+    let second_tick = get_next_tick();
+    assert!(second_tick <= Instant::now() + READ_INTERVAL);
+    let distance = second_tick - first_tick;
+    assert_eq!(distance.as_nanos() % READ_INTERVAL.as_nanos(), 0);
 }

@@ -16,15 +16,13 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::addresses::{ReplicaAddresses, ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
+use crate::stopwatch::{Stopwatch, get_next_tick};
 
 /// The ID of a call whose reply is dropped.
 pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
-
-/// The unit in which silence is counted. A pause of this process counts as one interval.
-const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How long a link to a replica of an earlier epoch tries to say why it closes.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -96,8 +94,9 @@ impl Link {
     pub(super) async fn wait_for_silence(&self, limit: Duration) {
         let mut silence = Duration::ZERO;
         while silence < limit {
-            sleep(SILENCE_CHECK_INTERVAL).await;
-            silence = (silence + SILENCE_CHECK_INTERVAL).min(self.last_received().elapsed());
+            let mut stopwatch = Stopwatch::start_at(silence);
+            sleep_until(get_next_tick()).await;
+            silence = stopwatch.read_elapsed().min(self.last_received().elapsed());
         }
     }
 
@@ -189,7 +188,7 @@ impl Link {
     async fn read_message(&self, reader: &mut FrameReader) -> Result<FromScheduler, Error> {
         loop {
             let previous_bytes = reader.get_partial_frame_bytes();
-            let result = timeout(SILENCE_CHECK_INTERVAL, reader.read()).await;
+            let result = timeout_at(get_next_tick(), reader.read()).await;
             if matches!(result, Ok(Ok(_))) || reader.get_partial_frame_bytes() != previous_bytes {
                 *self.last_received.lock() = Instant::now();
             }
