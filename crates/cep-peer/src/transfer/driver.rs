@@ -15,7 +15,7 @@ use futures_util::FutureExt;
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
 
 use super::stream::StreamSender;
 use super::waiting::{LeaderWait, StallAction, Waits};
@@ -536,11 +536,17 @@ impl Driver {
         // Hashing a large output takes minutes, in which the leader still needs reports.
         let mut step = Box::pin(self.start_last_step(WorkerStore::finish));
         let (mut deferred_events, mut failure) = (Vec::new(), None);
+        // A slow step must not hide the bytes that have arrived since the last progress event.
+        let mut progress_at = Some(Instant::now() + SYNC_INTERVAL);
         let waited = loop {
             tokio::select! {
                 biased;
                 waited = &mut step => break waited,
                 _ = &mut *stop, if !stop.is_terminated() => self.store.cancel_final_check(),
+                () = sleep_until(progress_at.unwrap_or_else(Instant::now)), if progress_at.is_some() => {
+                    progress_at = None;
+                    self.emit(TransferEvent::Progress);
+                }
                 event = self.attachment.next_event(), if failure.is_none() => match event {
                     AttachmentEvent::Advanced => {}
                     AttachmentEvent::Failed(error) => {
@@ -598,7 +604,7 @@ impl Driver {
             Ok((results, output))
         };
         let idle_time = self.attachment.receiver.inspect(Worker::get_idle_time);
-        let (events, summary) = (self.events.clone(), self.summary.clone());
+        let (events, summary) = (self.events.clone(), self.update_summary());
         let announce = move |stall| {
             let _ = events.send(TransferEvent::Stalled(summary.clone(), stall));
         };
@@ -749,12 +755,17 @@ impl Driver {
         Error::new(ErrorKind::Unavailable, message)
     }
 
-    fn emit(&mut self, create_event: impl FnOnce(Summary) -> TransferEvent) {
+    fn update_summary(&mut self) -> Summary {
         self.summary.report_state = self.get_report_state();
         self.summary.is_unrelayed = self.attachment.is_unrelayed;
         (self.summary.received_bytes, self.summary.relayed_bytes) =
             self.attachment.receiver.get_received_bytes();
+        self.summary.clone()
+    }
+
+    fn emit(&mut self, create_event: impl FnOnce(Summary) -> TransferEvent) {
+        let event = create_event(self.update_summary());
         // A caller that has dropped the transfer also aborts this task.
-        let _ = self.events.send(create_event(self.summary.clone()));
+        let _ = self.events.send(event);
     }
 }

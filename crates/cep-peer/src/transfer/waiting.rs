@@ -4,13 +4,13 @@ use std::fmt;
 use std::time::Duration;
 
 use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
-use cep_session::{Error, Stopwatch};
+use cep_session::{Error, Stopwatch, get_next_tick};
 use cep_session::{WaitLimits, run_blocking};
 use cep_store::holder::ProgressClock;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Summary, TransferEvent};
 
@@ -99,7 +99,10 @@ impl Waits {
     }
 
     /// Waits for `step`, which follows `idle_time` without a byte. Passes each stall with `reason` to
-    /// `announce`, and fails at the stall timeout. Each restart of `clock` ends a stall.
+    /// `announce`, and fails at the stall timeout.
+    ///
+    /// An interval in which `clock` restarts is no part of a stall, and restarts the stall timeout. The
+    /// user cannot see that progress, so the other intervals add up for the announcement.
     pub async fn wait_for_step<T>(
         &mut self,
         reason: StallReason,
@@ -109,25 +112,28 @@ impl Waits {
         announce: impl Fn(Stall),
     ) -> Result<T, Error> {
         let (mut step, mut stopwatch) = (Box::pin(step), Stopwatch::start_at(idle_time));
+        let (mut duration, mut restarted_at) = (idle_time, Duration::ZERO);
         loop {
-            let checked_at = std::time::Instant::now();
-            let duration = stopwatch.read_elapsed() + Duration::from_secs(1);
-            if let Some(output) = stopwatch.run_until(duration, &mut step).await {
+            let (checked_at, start) = (std::time::Instant::now(), stopwatch.read_elapsed());
+            if let Ok(output) = timeout_at(get_next_tick(), &mut step).await {
                 return Ok(output);
             }
+            let end = stopwatch.read_elapsed();
             if checked_at.elapsed() > clock.get_stall_duration() {
-                stopwatch = Stopwatch::start_at(Duration::ZERO);
+                restarted_at = end;
                 continue;
             }
+            duration += end - start;
             let stall = Stall {
                 reason,
                 nodes: Vec::new(),
                 duration,
             };
-            match self.check_stall(Instant::now(), duration, None) {
-                Some(StallAction::Announce) => announce(stall),
-                Some(StallAction::Fail) => return Err(Error::retry(stall)),
-                None => {}
+            if end - restarted_at >= self.limits.stall_timeout && !self.has_waited(Instant::now()) {
+                return Err(Error::retry(stall));
+            }
+            if self.take_announcement(Instant::now(), duration) {
+                announce(stall);
             }
         }
     }
@@ -164,19 +170,25 @@ impl Waits {
         if self.is_awaiting_holders(report_age) {
             self.waited_at = Some(now);
         }
-        let has_waited = self
-            .waited_at
-            .is_some_and(|time| now < time + STALL_THRESHOLD);
-        if idle_time >= self.limits.stall_timeout && !has_waited {
+        if idle_time >= self.limits.stall_timeout && !self.has_waited(now) {
             return Some(StallAction::Fail);
         }
-        let is_due = self
-            .announced_at
-            .is_none_or(|time| now >= time + STALL_REPEAT_INTERVAL);
-        (idle_time >= STALL_THRESHOLD && is_due).then(|| {
+        self.take_announcement(now, idle_time)
+            .then_some(StallAction::Announce)
+    }
+
+    fn has_waited(&self, now: Instant) -> bool {
+        (self.waited_at).is_some_and(|time| now < time + STALL_THRESHOLD)
+    }
+
+    /// Returns whether a stall of `duration` must be announced, and if so counts it as announced.
+    fn take_announcement(&mut self, now: Instant, duration: Duration) -> bool {
+        let is_due = duration >= STALL_THRESHOLD
+            && (self.announced_at).is_none_or(|time| now >= time + STALL_REPEAT_INTERVAL);
+        if is_due {
             self.announced_at = Some(now);
-            StallAction::Announce
-        })
+        }
+        is_due
     }
 }
 
@@ -258,6 +270,26 @@ mod tests {
         assert!(
             matches!(event, Some(TransferEvent::Stalled(_, stall)) if stall.reason == StallReason::NoLeader)
         );
+    }
+
+    #[tokio::test]
+    async fn waits_for_consecutive_disk_operations_add_up_to_an_announcement() {
+        let (clock, second) = (ProgressClock::start(), Duration::from_secs(1));
+        let (stalls, mut received) = mpsc::unbounded_channel();
+        let step = async {
+            tokio::time::sleep(second / 4).await;
+            clock.restart();
+            tokio::time::timeout(10 * second, received.recv()).await
+        };
+        let mut waits = Waits::new(WaitLimits {
+            stall_timeout: STALL_THRESHOLD,
+            ..WaitLimits::default()
+        });
+        let (reason, idle_time) = (StallReason::SlowOutput, STALL_THRESHOLD - second);
+        let announce = |stall| stalls.send(stall).unwrap();
+        let result = waits.wait_for_step(reason, idle_time, &clock, step, announce);
+        let stall = result.await.unwrap().expect("no stall was announced");
+        assert!(stall.unwrap().duration >= STALL_THRESHOLD);
     }
 
     #[test]
