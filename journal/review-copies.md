@@ -38,6 +38,12 @@ A holder that is cut off from the leader alone gave status 0 before too, as it t
 
 Lost bytes together with undecided ones give status 4, and both are listed. That is right: status 3 has always promised that all other bytes were copied.
 
+## Tried without a finding
+
+Fifteen seeded runs drained all three holders of a file at once, beside a scrub. Two holders were slow and had ten damaged groups each, and the third was blocked.
+Four kills or pauses hit the sources, the targets or the leader. In five runs one group was damaged on both, and every command exited with 3.
+In the other ten the drains exited with 0 and the scrub with 1, and the targets alone served the right bytes.
+
 ## Not fixed
 
 - A check that repairs stored hashes syncs them. If that sync lasts for `--disk-timeout`, the file counts as timed out until it returns. This was read in the code, not run.
