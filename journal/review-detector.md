@@ -82,3 +82,6 @@ Not a broken promise, and as in the released version: a stream whose window cove
 | Simulator: the streams must reach `TestPulls` in place of `DiscardedPulls`. This was not listed | The same event under its new mechanism |
 | Chaos checker: facts, and 60 s more for a blocked file | Stricter, apart from the approved timeout. Any crash in the last 10 s counts as a fact, so it cannot find a confirmation that precedes the end of a lease |
 | `queued_holder_gets_no_request_and_is_judged_by_the_leader`, changed by this review | Another receiver now renews the lease, as RD2 requires. Its assertions are unchanged |
+
+A second reviewer accepts the last change. The old setup had no replica, so no lease, and RD2 makes that a suspicion by itself. The new one isolates
+the leader's judgement, still without heartbeats, and still forbids every request.

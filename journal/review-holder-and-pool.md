@@ -71,3 +71,6 @@ Not tried: cache fills from a slow replica, which use the same choice as direct 
 | `hot_region.py` with a credential per reader | Right: the readers stand for processes, and the assertions are the same |
 | The two tests of `IdleConnections` | Went with their type. `pool/tests.rs` covers reuse and a connection that its peer has closed. No test covers the idle timeout; by hand, the descriptors were closed within 80 s |
 | `interrupted_drain_exhausts_target.py` | The default is the former workload |
+
+A second reviewer read the change of `deleted_file_multiplies_leader_load.py` from the mean to the median of five seals, and accepts it. The workload and the limit
+are the same, and the bug affects every seal. The median would miss a regression in only one or two seals, which the mean found if it added 500 packets in all.

@@ -59,8 +59,8 @@ impl HolderState {
     }
 
     /// Records a reply, which answers no pull unless it `is_answer`. A path can pass small messages
-    /// and drop large ones, so a failure ends only if the reply `is_strong`: a verified block, or bytes
-    /// that arrive long after their request, which a dropped response would have held up.
+    /// and drop large ones, so a failure ends only if the reply `is_strong`: a verified block, a refusal, or
+    /// bytes that arrive long after their request, which a dropped response would have held up.
     pub fn add_reply(&mut self, time: Duration, is_answer: bool, is_strong: bool) {
         if self.is_overdue(time) && !self.has_failed {
             self.add_failure(time);

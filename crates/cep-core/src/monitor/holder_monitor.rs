@@ -113,9 +113,10 @@ impl HolderMonitor {
         holder.add_reply(time, true, true);
     }
 
-    /// `node` has refused some leaves of `version`.
+    /// `node` has refused some leaves of `version`. Its response is complete, so the path has dropped nothing.
     pub fn handle_negative_reply(&mut self, now: Duration, node: NodeId, version: VersionId) {
-        let (holder, _) = self.get_holder(now, node);
+        let (holder, time) = self.get_holder(now, node);
+        holder.add_reply(time, true, true);
         holder.lists.entry(version).or_default().has_changed = true;
     }
 

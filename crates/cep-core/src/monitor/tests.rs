@@ -66,7 +66,11 @@ impl Reader {
 
     /// Runs for `duration_s`, and returns the verdict.
     fn run(&mut self, duration_s: u64) -> &Verdict {
-        let end = self.now + Duration::from_secs(duration_s);
+        self.run_for(Duration::from_secs(duration_s))
+    }
+
+    fn run_for(&mut self, duration: Duration) -> &Verdict {
+        let end = self.now + duration;
         while self.now < end {
             self.now += Duration::from_millis(250);
             for (table, has_heartbeats) in &mut self.replicas {
@@ -348,6 +352,41 @@ fn change_of_the_fault_does_not_restart_the_clock() {
     assert!(reader.run(5).unsupported.is_empty());
     reader.refuse_segment(Absence::Blocked);
     assert!(!reader.run(1).reported.is_empty());
+}
+
+#[test]
+fn list_of_another_holder_does_not_continue_the_clock() {
+    // Without a replica, `NODE` is suspect for one check before each ping.
+    let (mut reader, erased_node) = (Reader::new(&[]), NodeId(8));
+    reader.answers_pings = true;
+    (reader.watch).add_holdings(erased_node, &reader.blocks.get_positions());
+    let absences = Absences {
+        segments: [(Absence::NotHeld, (3..4).into())].into(),
+        ..Absences::default()
+    };
+    (reader.monitor).handle_absences(reader.now, erased_node, VERSION, reader.now, absences);
+    while reader.now < Duration::from_secs(60) {
+        let verdict = reader.run_for(Duration::from_millis(250));
+        assert_eq!(verdict.reported, []);
+    }
+}
+
+#[test]
+fn refusal_of_a_test_withdraws_the_report_of_the_unlisted_leaves() {
+    let mut reader = Reader::new(&[true]);
+    reader.monitor.handle_error(Duration::ZERO, NODE);
+    assert!(!reader.run(21).reported.is_empty());
+    let damaged = RangeSet::from(LEAVES.start..LEAVES.start + 64);
+    let positions = reader.blocks.locate_leaves(3, &damaged);
+    reader.absences = Some(Absences {
+        leaves: vec![(3, Absence::Damaged, damaged)],
+        ..Absences::default()
+    });
+    reader.answers_pings = true;
+    reader.send_reply(Some(0), false);
+    (reader.monitor).handle_negative_reply(reader.now, NODE, VERSION);
+    let expected = [(UnavailableReason::Corrupt, positions)];
+    assert_eq!(reader.run(1).reported, expected);
 }
 
 #[test]

@@ -69,6 +69,8 @@ struct WatchedHolder {
     list: Arc<Absences>,
     absences: BTreeMap<Absence, RangeSet>,
     absent: RangeSet,
+    /// `absent` at the last update.
+    previously_absent: RangeSet,
     /// The positions that it has withdrawn from the leader, and the real time of the last addition.
     withdrawn: RangeSet,
     withdrawn_at: Option<Duration>,
@@ -133,14 +135,13 @@ pub struct AvailabilityWatch {
     /// The unsupported and the `recovered` positions, by the running time since which they have been
     /// unsupported, in ascending order.
     unsupported_since: Vec<(Duration, RangeSet)>,
-    /// The missing positions that any holder lists, and those that it lists as blocked or untested.
-    listed: RangeSet,
+    /// The missing positions that any holder lists as blocked or untested.
     blocked: RangeSet,
     /// The positions whose holder has just returned, and when the last of them did. Their clock continues
-    /// if they are then listed, unless they were blocked: each slow read of a disk starts a new clock.
+    /// if it then lists them, unless they were blocked: each slow read of a disk starts a new clock.
     recovered: RangeSet,
     were_blocked: RangeSet,
-    /// Those that were listed, until one arrives. Their clock also continues if the holder becomes suspect.
+    /// Those that it had listed, until one arrives. Their clock also continues if it becomes suspect.
     were_listed: RangeSet,
     recovered_at: Option<Duration>,
     /// When an unsupported position last arrived.
@@ -286,7 +287,14 @@ impl AvailabilityWatch {
         let listed = self.collect_absent(missing, |_| true);
         let suspect = self.collect_held(missing, |holder| holder.is_suspect);
         let (mut kept, mut added) = (previous.clone(), suspect.union(&listed));
-        for (node, holder) in &self.holders {
+        // Only changes count: another holder's list says nothing about the holder that has returned.
+        let (mut newly_listed, mut delisted) = (RangeSet::new(), RangeSet::new());
+        for (node, holder) in &mut self.holders {
+            if holder.absent != holder.previously_absent {
+                let old = std::mem::replace(&mut holder.previously_absent, holder.absent.clone());
+                newly_listed = newly_listed.union(&holder.absent.subtract(&old));
+                delisted = delisted.union(&old.subtract(&holder.absent));
+            }
             if holder.is_suspect || added.is_empty() && kept.is_empty() {
                 continue;
             }
@@ -308,17 +316,16 @@ impl AvailabilityWatch {
             (set.intersect(&self.recovered)).union(&returned.intersect(current))
         };
         self.were_blocked = update(&self.were_blocked, &self.blocked);
-        self.were_listed = update(&self.were_listed, &self.listed);
+        self.were_listed = update(&self.were_listed, &delisted);
         if !returned.is_empty() {
             (self.recovered, self.recovered_at) = (self.recovered.union(&returned), Some(time));
         }
-        let relisted = listed
-            .intersect(&self.recovered)
-            .subtract(&self.were_blocked);
-        kept = kept.union(&added.intersect(&relisted.union(&self.were_listed.subtract(&listed))));
+        let relisted = (newly_listed.intersect(&self.recovered)).subtract(&self.were_blocked);
+        let continued = relisted.union(&self.were_listed.subtract(&newly_listed));
+        kept = kept.union(&added.intersect(&continued));
         self.recovered = self.recovered.subtract(&added);
         let is_blocked = |reason| matches!(reason, Absence::Blocked | Absence::Untested);
-        (self.blocked, self.listed) = (self.collect_absent(missing, is_blocked), listed);
+        self.blocked = self.collect_absent(missing, is_blocked);
         let timed = kept.union(&self.recovered);
         self.unsupported_since.retain_mut(|(_, positions)| {
             *positions = positions.intersect(&timed);

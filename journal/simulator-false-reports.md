@@ -1,0 +1,54 @@
+# False reports of streams in the simulator
+
+**Found by.** 50,000 seeds with `--streams` at 2c7e39a: 6 violations of `NoFalseUnavailability`, of which 5 were printed. All five still
+reproduced at 8d01c1d, where 30,000 further seeds had 8. They have three causes. None was reproduced on real processes.
+
+## Another holder's list continued the clock (61,034,163, 61,042,593 and 61,012,665)
+
+**Trace.** A range has two holders. One lists it as absent, after an erasure or a corruption. The other is healthy, but no replica
+answers, so it has no heartbeats. The stream is idle and sends it no pull. It is therefore suspect for one check in every 8.4 s, until
+it answers a ping. The range was reported during the first such check that came 12 s or more after the earliest.
+
+**Cause.** A range's clock continues if its holder returns and then lists it. The code tested whether *any* holder listed the range.
+The first holder always did, so each short suspicion of the second continued the clock.
+
+| Option | Result |
+|---|---|
+| The first guess: the period of the pings exceeds `SUSPICION_TIMEOUT`, so ping earlier | Not built. The period explains the suspicions, which are harmless by themselves. Earlier pings add load, and two slow replies would still have caused the report |
+| Ignore a list while another holder of the range is suspect | Not built. Beside a dead holder, one that returns and then lists the range would start a new clock, and the report would be late |
+| **Count only the changes of each holder's list** | The holder that has returned is judged as if it were the only one. 7 more lines |
+
+**Test.** `list_of_another_holder_does_not_continue_the_clock`.
+
+## A refusal did not end a failure (61,029,845)
+
+**Trace.** A holder restarts with a corrupt region. A test fails its proof, so the holder is failing until it sends a verified block. Each
+further test asks for the first unlisted leaves. The holder finds those damaged too, refuses them, and lists 64 more leaves every 2 s.
+The intact leaves beyond that region were reported, although the holder had sent each refusal within 2 ms.
+
+**Cause.** A refusal was no strong evidence, because it is small. But the purpose of that rule is to detect a dropped response, and a
+refusal is the whole response.
+
+| Option | Result |
+|---|---|
+| Spread a test over the range, or bisect it | Not built. A spread test costs a seek and a proof for each leaf, and both miss the intact leaves of a file that is mostly damaged |
+| **A refusal is strong evidence** | One more line |
+
+**Cost.** Behind a path that drops large packets, a test of leaves that the holder has lost and not yet listed withdraws the report of
+its other ranges, until a pull is overdue again. Tests skip listed leaves, so that needs both faults at once. No script covers it.
+
+**Test.** `refusal_of_a_test_withdraws_the_report_of_the_unlisted_leaves`.
+
+## Open: a throttled holder without a session (61,025,476)
+
+**Trace.** A new leader inherits the throttle of a holder that is cut off from the schedulers. The one slot rotates every 2 to 6 s. Its
+receivers get prompt replies, but the leader learns only of completed cells and late answers. The last cell is completed at 30.2 s, too soon
+after the inherited late answers to end the throttle. Later receivers only ping the holder, or send it nothing. The leader calls it unresponsive
+at 37.3 s, and a queued stream reports it at 49.5 s. The report is not confirmed.
+
+| Option | Why it was not built |
+|---|---|
+| Judge such a holder only by its lease | One that reaches another replica and no worker would never be reported by the queued workers |
+| End the throttle after some silence | A saturated link is silent too, so its collapse would return |
+| Let queued workers ping before a report | The pings of 96 workers fill a slow link |
+| An admitted worker tells the leader of each answer from a holder without a session | The most promising. It needs a new message, and runs on a slow link with real processes |
