@@ -3,6 +3,7 @@
 Trigger: each of CORE_COUNT cores has 190 workers and 12 holders, as with 6,000 and 400 on 32 cores. Each worker needs
 every holder. Once all requests are acknowledged, the schedulers pause for PAUSE_S. CONTROL=1 leaves that pause out.
 Expected: no worker reports a range, and all complete. Only WORKERS_PER_CORE=380 with CORE_COUNT=2 has shown reports.
+With those, most workers may complete before the pause, and the script then exits with 2.
 """
 
 import signal
