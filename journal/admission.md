@@ -73,11 +73,16 @@ The link model at scale `small`, makespan over the floor, before and after. A ti
 
 No seed differed by more than 0.02. On 16 seeds each of `mixed`, `hotspot` and the family, 4 and 8 first receivers had the medians of the former code: 1.05, 1.11 or 1.12, and 1.15.
 On the family's seeds 901 to 930, the median (1.12) and the p90 (1.89) are unchanged. Seed 916 went from 2.92 to 3.34. It throttles no node and has the same result with 1,000 first receivers,
-so the cause is another change between the two commits, which also include the new detector.
+so the cause is another change. The first guess, the new detector, was wrong: bisection finds 153d763, which adds the workers' `Download` reports and their timer. The planner
+ignores those reports, so they only shift the times of other events. If the model drops them and keeps the timer, the result is 3.83, and the mean wait changes by under 2% in all three runs.
+This seed is therefore sensitive to timing. Why its last worker is that sensitive has not been traced.
 
 Beside 8 bulk TCP flows on a holder's link of 100 Mbit/s, 16 workers got 37.7 Mbit/s in 3 of 3 runs of d4e35c2, and 37.6 in 2 of 2 with 64 first receivers. With 4 they got 36.4 to 37.7 in
 4 of 7 runs, 34.6 in one and 27.5 in two. I did not find the cause. A throttle would lower the number of connections, and so their share.
+
 ## Simulator runs
+
+[False reports of streams](simulator-false-reports.md) has the traces and later runs.
 
 | Scenario | New seeds | Violations |
 |---|---|---|

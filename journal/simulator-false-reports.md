@@ -52,3 +52,27 @@ at 37.3 s, and a queued stream reports it at 49.5 s. The report is not confirmed
 | End the throttle after some silence | A saturated link is silent too, so its collapse would return |
 | Let queued workers ping before a report | The pings of 96 workers fill a slow link |
 | An admitted worker tells the leader of each answer from a holder without a session | The most promising. It needs a new message, and runs on a slow link with real processes |
+
+## Open: four violations in new seeds
+
+Each also occurs at 8d01c1d, before the fixes above, and has an ignored test. The causes come from the traces. No fix was tried.
+
+| Seed | Cause | Untried fix |
+|---|---|---|
+| 73,000,249, streams | Late answers of another holder throttle a healthy one that has sent no block for 14 s, so it is unresponsive at once. Its slot then stays with a worker that is cut off from it. An idle stream reports it 12 s later, and is never admitted | Count silence from the start of the throttle, and rotate a silent slot among all queued workers |
+| 73,002,229, streams | A holder has returned 11 s ago. It attaches, and is throttled before the next list of lost cells. The worker takes the outdated list for a withdrawal by that holder, which continues the range's clock | Send the lost cells with each list of throttled nodes |
+| 73,025,012, streams | A paused holder's handshake replies arrive 14 s late, when a partition heals. They cause a throttle and renew its lease. A worker that has got none is queued, and so starts a new clock | Let a throttle end no suspicion that the worker already has |
+| 74,015,574 | A blocked disk recovers, and the first block fails its proof. The holder is not tested until it is suspect, 8 s later. It has just stopped listing its ranges, so their clock continues, and they are reported until the test is answered | Test a failing holder of such ranges at once |
+
+## Runs
+
+| Commit | Scenario | First seed | Seeds | Violations |
+|---|---|---|---|---|
+| 8d01c1d | Streams | 71,000,000 | 30,000 | 8. The 5 that were printed pass with the fixes |
+| The fixes before their last rebase | Streams | 71,000,000 | 30,000 | 0 |
+| The same | Faults | 72,000,000 | 15,000 | 0 |
+| cc0b38f | Streams | 73,000,000 | 30,000 | 3 |
+| cc0b38f | Faults | 74,000,000 | 20,000 | 1 |
+| cc0b38f | Each of the 7 overload scenarios | 75,000,000 | 400 | 0 |
+
+With the fixes, 23 scripts of damaged files, blocked disks and dropped large packets passed on real processes.

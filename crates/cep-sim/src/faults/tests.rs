@@ -183,6 +183,34 @@ fn throttled_holder_without_a_session_is_expected_to_be_reported() {
 }
 
 #[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "NoFalseUnavailability"]
+fn holder_with_a_partitioned_receiver_is_expected_to_be_reported() {
+    run_streams(73_000_249, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "NoFalseUnavailability"]
+fn outdated_lost_cells_are_expected_to_cause_a_report() {
+    run_streams(73_002_229, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "NoFalseUnavailability"]
+fn failed_proof_after_a_blocked_disk_is_expected_to_cause_a_report() {
+    run_seed(74_015_574, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "BoundedSilence"]
+fn throttle_of_a_paused_holder_is_expected_to_delay_its_report() {
+    run_streams(73_025_012, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
 fn slow_holder_link_keeps_every_promise() {
     for seed in [5_000_061, 5_000_145, 5_000_164, 5_000_174, 5_000_193] {
         run_holder_link_seed(None, seed).unwrap_or_else(|violation| panic!("{violation}"));
