@@ -11,7 +11,7 @@ use super::resources::{Capacity, Disk};
 use super::schedule::{Fault, FaultKind, LeaderFault, sample_log_uniform};
 use super::world::World;
 
-/// The pause of the leader in [`Overload::SharedCpu`]. It is longer than every lease.
+/// The pause of the leader in [`Overload::SharedCpu`]. It is longer than the lease of a session.
 const LEADER_PAUSE: Duration = Duration::from_secs(14);
 
 impl World {
