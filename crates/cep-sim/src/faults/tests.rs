@@ -211,6 +211,29 @@ fn throttle_of_a_paused_holder_is_expected_to_delay_its_report() {
 }
 
 #[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "Liveness"]
+fn starved_leader_is_expected_to_leave_a_throttled_holder_idle() {
+    run_overload_seed(Overload::SchedulerCpu, 81_000_233);
+}
+
+#[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "Liveness"]
+fn relays_behind_one_slow_link_are_expected_to_stall() {
+    run_overload_seed(Overload::WorkerLink, 81_000_048);
+}
+
+fn run_overload_seed(overload: Overload, seed: u64) {
+    let options = Options {
+        seed,
+        overload: Some(overload),
+        ..Options::default()
+    };
+    run_simulation(options).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
+#[test]
 fn slow_holder_link_keeps_every_promise() {
     for seed in [5_000_061, 5_000_145, 5_000_164, 5_000_174, 5_000_193] {
         run_holder_link_seed(None, seed).unwrap_or_else(|violation| panic!("{violation}"));
