@@ -372,6 +372,19 @@ fn list_of_another_holder_does_not_continue_the_clock() {
 }
 
 #[test]
+fn holder_that_has_stopped_listing_a_range_is_pinged_before_it_is_suspect() {
+    let mut reader = Reader::new(&[]);
+    reader.refuse_segment(Absence::Blocked);
+    assert!(!reader.run(20).reported.is_empty());
+    reader.absences = Some(Absences::default());
+    reader.run(3);
+    while reader.now < Duration::from_secs(60) {
+        let verdict = reader.run_for(Duration::from_millis(250));
+        assert_eq!(verdict.reported, []);
+    }
+}
+
+#[test]
 fn refusal_of_a_test_withdraws_the_report_of_the_unlisted_leaves() {
     let mut reader = Reader::new(&[true]);
     reader.monitor.handle_error(Duration::ZERO, NODE);

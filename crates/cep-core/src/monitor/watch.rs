@@ -389,7 +389,9 @@ impl AvailabilityWatch {
         missing: &RangeSet,
         lost: RangeSet,
     ) {
-        let (version, unsupported) = (self.version, &self.verdict.unsupported);
+        // A position whose clock would continue is reported as soon as its holder is suspect.
+        let resumable = self.were_listed.intersect(missing);
+        let (version, unsupported) = (self.version, &self.verdict.unsupported.union(&resumable));
         // The faults of the holders of one range are sought together, so that their waits do not add
         // up: a failure of one causes a list of the others, and a blocked file a test.
         let doubted = (self.collect_absent(missing, |reason| reason != Absence::NotPublished))

@@ -170,6 +170,8 @@ fn seeds_with_rare_faults_keep_every_promise() {
         run_seed(22_055_078, None),
         run_streams(25_019_378, None),
         run_streams(41_004_523, None),
+        run_seed(74_015_574, None),
+        run_streams(83_041_801, None),
     ] {
         result.unwrap_or_else(|violation| panic!("{violation}"));
     }
@@ -194,13 +196,6 @@ fn holder_with_a_partitioned_receiver_is_expected_to_be_reported() {
 #[should_panic = "NoFalseUnavailability"]
 fn outdated_lost_cells_are_expected_to_cause_a_report() {
     run_streams(73_002_229, None).unwrap_or_else(|violation| panic!("{violation}"));
-}
-
-#[test]
-#[ignore = "an unrelated change can make this seed pass"]
-#[should_panic = "NoFalseUnavailability"]
-fn failed_proof_after_a_blocked_disk_is_expected_to_cause_a_report() {
-    run_seed(74_015_574, None).unwrap_or_else(|violation| panic!("{violation}"));
 }
 
 #[test]
