@@ -327,3 +327,24 @@ no holder for 30 s. One later stream had reports after 30.3 and 31.6 s, which th
 
 The second run had 24,814 faults, no report later than 26.2 s, and one violation. A stream received all of its bytes by direct pulls while five starved schedulers had no leader, and exited with 4
 after 48.5 s, when a majority had been reachable for 14.3 s. It announced no stall, so it probably failed at the acknowledgement timeout, and its consumer, which blocked for 34 s, delayed the exit.
+
+## Findings after the replacement of the detector
+
+The checker now demands a fact for each confirmed report: an expired lease, the holder's denial, or a file that has been blocked for 60 s. All runs had `--python`, and
+shared 32 cores with builds and tests.
+
+| Commit | Seed, clusters, duration | Faults | Violations |
+|---|---|---|---|
+| 390f46e | 7,100, 4, 7 minutes | 2,228 | Over 70. Most followed a stall of the machine's disk. Before it, about a dozen false reports had one cause, which feb735d and 0bede38 removed: a holder with a new ID at its old address, and no leader |
+| 3b01d83 | 7,200, 8, 5.5 minutes | 4,111 | 0. The latest report came after 22.8 s |
+| 1bbf4d9 | 7,300, 14, 8 minutes | 10,148 | 7, below |
+
+These causes are read from the records. None has a fix or a script yet.
+
+| Count | Violation | Cause |
+|---|---|---|
+| 2 | A Python read reported a blocked file 39.3 s after its start | No scheduler ran for its first 18 s, so it had no holder to ask. The report came 21.3 s after their return. A Python call shows no acknowledgement, so the checker counts from its start |
+| 1 | `RetryError` for a file that had been blocked for 99 s | The same outage delayed the file's first read by 39 s, and the disk timeout counts from that read. The checker counts from the fault |
+| 2 | `RetryError` with the ranges of a dead holder, although a majority ran | The leader was paused or cut off in the seconds between the report and its confirmation |
+| 1 | A report of 9 kB for 2.8 s | The worker had been paused for 60 s, in which a slow holder restarted. It reported that holder 0.8 s after it resumed. Which clock had run is unknown |
+| 1 | A stream of 48 MB had no answer in 150 s | It progressed throughout, at about 230 kB/s. Why it was so slow is unknown |

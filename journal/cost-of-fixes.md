@@ -47,3 +47,18 @@ nodes, for one file of 1 GiB and 20,480 of 1 KiB. Later fixes were not timed.
 | `drain` | 1,411 ms (1,403 to 1,437) | 1,602 ms (1,596 to 1,801) |
 
 All outputs were correct.
+
+d4e35c2 and 15322cf, which has the new detector, the connection pool and admission control, were compared in the same way, with seed 9511. The reads are the medians of
+`examples/time_reads.rs` from one node, and the download goes to tmpfs.
+
+| Case | d4e35c2: median (range) | 15322cf |
+|---|---|---|
+| `mixed`, makespan | 14.92 s (14.80 to 14.94) | 14.81 s (14.76 to 15.26) |
+| `mixed`, CPU time of the workers | 257 s (255 to 307) | 256 s (256 to 263) |
+| `failover`, makespan | 16.07 s (16.00 to 16.17) | 16.21 s (16.16 to 16.26) |
+| Read of 4 KiB | 0.296 ms (0.283 to 0.298) | 0.307 ms (0.302 to 0.316) |
+| Read of 1 MiB | 2.08 ms (2.07 to 2.27) | 2.18 ms (2.02 to 2.18) |
+| Read of 128 MiB | 207 ms (104 to 236) | 206 ms (204 to 219) |
+| Download of 1 GiB | 0.76 s (0.74 to 1.52) | 0.75 s (0.74 to 0.79) |
+
+All outputs were correct.

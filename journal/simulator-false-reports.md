@@ -53,9 +53,9 @@ at 37.3 s, and a queued stream reports it at 49.5 s. The report is not confirmed
 | Let queued workers ping before a report | The pings of 96 workers fill a slow link |
 | An admitted worker tells the leader of each answer from a holder without a session | The most promising. It needs a new message, and runs on a slow link with real processes |
 
-## Open: four violations in new seeds
+## Four violations in new seeds
 
-Each also occurs at 8d01c1d, before the fixes above, and has an ignored test. The causes come from the traces. No fix was tried.
+Each also occurs at 8d01c1d, before the fixes above. The causes come from the traces. The last one is [fixed](#a-holder-that-has-stopped-listing-a-range), and the others have ignored tests.
 
 | Seed | Cause | Untried fix |
 |---|---|---|
@@ -76,3 +76,19 @@ Each also occurs at 8d01c1d, before the fixes above, and has an ignored test. Th
 | cc0b38f | Each of the 7 overload scenarios | 75,000,000 | 400 | 0 |
 
 With the fixes, 23 scripts of damaged files, blocked disks and dropped large packets passed on real processes.
+
+## A holder that has stopped listing a range
+
+At 1bbf4d9, 100,000 seeds from 82,000,000 had 2 violations, and 100,000 with streams from 83,000,000 had 8, of which 6 were printed. Two of those had a throttle. Four of the
+other six traces were read, and all ended like that of seed 74,015,574: a holder stops listing a range, is sent nothing for 8 s, and the range is reported together with the first ping.
+Without a replica, or after a failed proof, a holder was pinged only once it was suspect, and a suspicion continues the clock of a range that was listed.
+Such a range now counts as unsupported for the choice of pings and tests. All seven seeds pass with that.
+
+## Open: two stalls under overload
+
+At 1bbf4d9, 500 seeds of each scenario had these. Both scenarios were clean in 200 seeds before admission control. No fix was tried.
+
+| Seed | Trace |
+|---|---|
+| 81,000,233, `scheduler-cpu` | The only holder is throttled. The starved leader handles snapshots and registrations, repeats the list of throttled nodes to 68 workers, and sends no assignment for 120 s. Workers pull nothing by themselves, since they have a leader. Seed 81,000,707, 1 of 4,500 more, also stalls |
+| 81,000,048, `worker-link` | The holders are throttled, but relays and stages are not. Probes, late answers and failed assignments between workers fill their shared link |
