@@ -99,3 +99,8 @@ Beside 8 bulk TCP flows on a holder's link of 100 Mbit/s, 16 workers got 37.7 Mb
 - With an unbounded queue at 12 kB/s, the first windows delay a holder's packets by up to 10 s, and a handshake needs three round trips. In 3 of 7 runs one holder was silent for 20 s, and was reported temporarily.
 - A receiver that is cut off from a throttled node learns of it after the throttle.
 - After false evidence, receivers that each take less than 22 kB/s regain their number by one doubling per 20 s.
+
+## Open: an election on a slow link
+
+`election_collapses_slow_holder_link.py` failed in one of two runs of the whole suite. In 12 concurrent runs each of 1bbf4d9 and 42f2d55, it failed twice with both, with 43 to 48% payload.
+Four runs of each had temporary reports by 6 to 45 workers, and every run below 50% was among them. The cause is not traced. The script is unchanged, and is listed as intermittent.
