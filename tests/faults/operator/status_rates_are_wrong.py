@@ -1,6 +1,6 @@
 """The rates, the finish time and the reasons in `cep status --json` match what the workers record.
 
-VARIANT selects the trigger; the default omits `slow` and `uneven`.
+VARIANT selects the trigger; the default omits `slow`, `uneven` and `pause`, which other scripts run.
 `shared`: 24 requests share a node that sends 2 MB/s. `short`: each of them
 takes it 1 s. `relay`: 12 requests relay the same bytes of a slow node.
 `slow`: one of 9 requests that share a node has a slow link. `uneven`: 8 requests each need two nodes, of which one is slower.
@@ -92,7 +92,7 @@ def check_failed_holder(name, signal_number):
 
 
 cluster, problems = start_cluster(), set()
-variants = get_parameter("VARIANT", "shared short relay link kill pause").split()
+variants = get_parameter("VARIANT", "shared short relay link kill").split()
 for variant, sizes in (("shared", [(1 + index % 4) * MB for index in range(24)]), ("short", [2 * MB] * 24)):
     if variant in variants:
         check_shared_source(variant, start_requests(variant, sizes, "--upload-limit", "2MB"))
