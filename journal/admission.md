@@ -104,3 +104,9 @@ Beside 8 bulk TCP flows on a holder's link of 100 Mbit/s, 16 workers got 37.7 Mb
 
 `election_collapses_slow_holder_link.py` failed in one of two runs of the whole suite. In 12 concurrent runs each of 1bbf4d9 and 42f2d55, it failed twice with both, with 43 to 48% payload.
 Four runs of each had temporary reports by 6 to 45 workers, and every run below 50% was among them. The cause is not traced. The script is unchanged, and is listed as intermittent.
+
+## Open: an unbounded queue
+
+`slow_holder_link_delays_cache_removal.py` passed in both runs of the whole suite, but 3 of 10 concurrent runs of 42f2d55 failed, with 40 to 43% payload. Seven had temporary reports
+by 70 to 96 workers, and in one, two workers did not complete. With 1bbf4d9, 3 of the 7 runs that ended within 175 s failed, and in the worst, 95 workers did not complete. The cause is not
+traced. The script is unchanged, and is listed as intermittent.

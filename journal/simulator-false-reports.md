@@ -92,3 +92,5 @@ At 1bbf4d9, 500 seeds of each scenario had these. Both scenarios were clean in 2
 |---|---|
 | 81,000,233, `scheduler-cpu` | The only holder is throttled. The starved leader handles snapshots and registrations, repeats the list of throttled nodes to 68 workers, and sends no assignment for 120 s. Workers pull nothing by themselves, since they have a leader. Seed 81,000,707, 1 of 4,500 more, also stalls |
 | 81,000,048, `worker-link` | The holders are throttled, but relays and stages are not. Probes, late answers and failed assignments between workers fill their shared link |
+
+With the fix above, at 42f2d55, no new seed had a violation: 100,000 from 85,000,000, 100,000 with streams from 84,000,000, and 2,000 of each overload scenario from 86,000,000.
