@@ -108,5 +108,5 @@ Four runs of each had temporary reports by 6 to 45 workers, and every run below 
 ## Open: an unbounded queue
 
 `slow_holder_link_delays_cache_removal.py` passed in both runs of the whole suite, but 3 of 10 concurrent runs of 42f2d55 failed, with 40 to 43% payload. Seven had temporary reports
-by 70 to 96 workers, and in one, two workers did not complete. With 1bbf4d9, 3 of the 7 runs that ended within 175 s failed, and in the worst, 95 workers did not complete. The cause is not
+by 70 to 96 workers, and in one, two workers did not complete. With 1bbf4d9, 3 of the 7 runs that ended within 175 s failed, and in two of them, 8 and 95 workers exited with a false status 3. The cause is not
 traced. The script is unchanged, and is listed as intermittent.
