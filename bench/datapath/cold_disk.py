@@ -16,10 +16,11 @@ from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from cases import RUN_BYTES, STRIDE_BYTES
 from dataset import Runs, check_runs, generate_large_file
 from measure import measure_time, run_command, time_commands
 from programs import Cluster, start_cluster
-from run import DEFAULT_BINARY, RUN_BYTES, STRIDE_BYTES
+from run import DEFAULT_BINARY
 
 FILE_BYTES, SLICE_BYTES = 1 << 30, 64 << 20
 SLICE_OFFSETS = range(0, FILE_BYTES, SLICE_BYTES)

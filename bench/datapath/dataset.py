@@ -10,6 +10,7 @@ from pathlib import Path
 from measure import run_command
 
 CHUNK_BYTES = 64 << 20
+COMPARED_BYTES = 64 << 10
 FILES_PER_DIRECTORY = 1000
 MAX_SMALL_FILE_BYTES = 8192
 
@@ -60,7 +61,9 @@ def check_runs(source: Path, runs: Runs, output: Path) -> None:
         output.open("rb") as output_file,
     ):
         for start in range(runs.offset, runs.offset + runs.stride * runs.count, runs.stride):
-            if output_file.read(runs.length) != content[start : start + runs.length]:
-                raise RuntimeError(f"{output} differs from the run at offset {start} of {source}")
+            for offset in range(start, start + runs.length, COMPARED_BYTES):
+                end = min(offset + COMPARED_BYTES, start + runs.length)
+                if output_file.read(end - offset) != content[offset:end]:
+                    raise RuntimeError(f"{output} differs from {source} after offset {offset}")
         if output_file.read(1):
             raise RuntimeError(f"{output} is longer than the requested runs")
