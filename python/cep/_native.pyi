@@ -9,7 +9,7 @@ _Read: TypeAlias = tuple[str, int, int, list[_Pattern] | None]
 _Seal: TypeAlias = tuple[int, int, str]
 _Entry: TypeAlias = tuple[str, int | None]
 _Text: TypeAlias = str | None
-_PeerSettings: TypeAlias = tuple[_Text, _Text, bool | None, _Text, _Text, _Text]
+_PeerSettings: TypeAlias = tuple[_Text, _Text, bool | None, _Text, _Text, _Text, _Text]
 
 VERSION: str
 

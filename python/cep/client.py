@@ -91,6 +91,8 @@ class Client:
         upload_limit: Bytes per second, or a text such as `"50MB"`, for each scheduled request.
         download_limit: The same, and for all direct reads together.
         location: This host's position in the network, such as `"site/rack"`.
+        job: The job of this client's reads. Jobs get equal shares of a busy source. The default is
+            `$CEP_JOB`, or else the Slurm job array or job.
         stall_timeout: Seconds, or a text such as `"10m"`, after which a request that receives no
             byte raises `RetryError`. Until then it warns on the logger `cep`.
         wait_for_holders: How long a request waits for the holders of unavailable ranges before it
@@ -107,6 +109,7 @@ class Client:
         upload_limit: float | str | None = None,
         download_limit: float | str | None = None,
         location: str | None = None,
+        job: str | None = None,
         stall_timeout: float | str = "10m",
         wait_for_holders: float | str = 0,
     ) -> None:
@@ -118,6 +121,7 @@ class Client:
             format_rate(upload_limit),
             format_rate(download_limit),
             location,
+            job,
         )
         self._wait_limits = (format_duration(stall_timeout), format_duration(wait_for_holders))
         self.binding = self._create_binding(self.config)

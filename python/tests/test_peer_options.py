@@ -15,6 +15,7 @@ INVALID_OPTIONS = {
     "upload_limit": "0",
     "download_limit": "fast",
     "location": "site//rack",
+    "job": "two\nlines",
 }
 # A listener cannot bind a link-local address without an interface, so relaying fails at once.
 UNUSABLE_ADDRESS = "fe80::1"
@@ -50,6 +51,7 @@ def test_arguments_override_variables_and_survive_pickling(
         upload_limit=1e9,
         download_limit="1GB",
         location="site/rack",
+        job="analysis",
     )
     pickle.loads(pickle.dumps(client)).download(url, tmp_path / "output")
     assert (tmp_path / "output").read_bytes() == content

@@ -2,6 +2,7 @@
 
 pub mod catalog;
 mod counter_history;
+pub mod fair_queue;
 pub mod heartbeats;
 pub mod leader;
 pub mod monitor;

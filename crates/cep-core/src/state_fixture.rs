@@ -155,6 +155,7 @@ impl StateFixture {
 /// Returns the registration of a worker that selects `extent` of the only file.
 pub fn create_worker_registration(request: u64, extent: Extent) -> WorkerRegistration {
     WorkerRegistration {
+        job: Default::default(),
         request: RequestId(request),
         version: VERSION,
         selection: Arc::new(Selection::new([SelectionItem::new(0, Some(extent))]).unwrap()),

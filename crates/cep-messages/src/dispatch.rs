@@ -18,6 +18,7 @@ use cep_layout::{Extent, NodeId, PeerId, RangeSet, SegmentId, Selection, Version
 use serde::{Deserialize, Serialize};
 
 use crate::published_files::PublishedFiles;
+use crate::share::Share;
 
 /// Identifies an assignment. Ordered by the time of issue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -300,6 +301,8 @@ pub enum StageCommand {
         stage_id: u64,
         version: VersionId,
         selection: Selection,
+        /// That of the requests that the stage serves. It pays for the stage's pulls.
+        share: Share,
     },
     Stop {
         stage_id: u64,

@@ -15,5 +15,6 @@ pub mod raft;
 pub mod replication;
 pub mod revocation;
 pub mod session;
+pub mod share;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};

@@ -1,6 +1,9 @@
 //! Commands in the replicated log, and their results.
 
-use cep_layout::{NodeId, PeerId, RequestId, VersionId};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{CatalogCommand, CatalogReply};
@@ -54,7 +57,7 @@ pub enum RequestCommand {
     RegisterWithSelection {
         owner: String,
         instance: InstanceId,
-        registration: WorkerRegistration,
+        registration: RegistrationV1,
         requested_bytes: u64,
     },
     /// Records the outcome, if `peer` is the request's active incarnation.
@@ -101,15 +104,36 @@ pub struct StoredRegistration {
     pub selection_bytes: u64,
 }
 
-impl From<&WorkerRegistration> for StoredRegistration {
-    fn from(registration: &WorkerRegistration) -> Self {
-        let selection = crate::encode(&registration.selection);
+impl StoredRegistration {
+    fn new(request: RequestId, version: VersionId, selection: &Selection) -> Self {
+        let selection = crate::encode(selection);
         Self {
-            request: registration.request,
-            version: registration.version,
+            request,
+            version,
             selection_hash: blake3::hash(&selection).into(),
             selection_bytes: selection.len() as u64,
         }
+    }
+}
+
+impl From<&WorkerRegistration> for StoredRegistration {
+    fn from(worker: &WorkerRegistration) -> Self {
+        Self::new(worker.request, worker.version, &worker.selection)
+    }
+}
+
+/// A [`WorkerRegistration`] as logs and snapshots of format 1 have it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegistrationV1 {
+    pub request: RequestId,
+    pub version: VersionId,
+    pub selection: Arc<Selection>,
+    pub address: Option<SocketAddr>,
+}
+
+impl From<&RegistrationV1> for StoredRegistration {
+    fn from(worker: &RegistrationV1) -> Self {
+        Self::new(worker.request, worker.version, &worker.selection)
     }
 }
 

@@ -12,6 +12,7 @@ use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
 use crate::dispatch::Rank;
+use crate::share::Share;
 
 /// The limit of the leaves of all blocks of one pull: 4 MiB of data.
 pub const MAX_PULL_LEAF_COUNT: u64 = 1 << 14;
@@ -137,7 +138,10 @@ pub struct Pull {
     pub source: Option<PeerId>,
     /// The rank of the assignment. Without one, the source never waits for missing leaves.
     pub rank: Option<Rank>,
-    /// Lower values are served first.
+    /// The share that pays for the response. Only a node may pull for another owner: a source
+    /// replaces the owner in any other pull with that of the connection's credential.
+    pub share: Share,
+    /// Within a share, lower values are served first.
     pub priority: u8,
     /// Whether a source that other receivers saturate answers [`FromSource::Busy`] instead.
     pub is_optional: bool,
@@ -160,6 +164,7 @@ impl Pull {
             node: None,
             source: None,
             rank: None,
+            share: Share::default(),
             priority: 0,
             is_optional: false,
             is_referable: false,

@@ -20,6 +20,7 @@ use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerR
 use crate::epoch::Epoch;
 use crate::liveness::{ForwardedList, LivenessQuery, LivenessReply, NodeHeartbeat};
 use crate::revocation::Revocations;
+use crate::share::{JobName, Share};
 
 /// The largest frame on a session connection.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
@@ -257,6 +258,8 @@ pub struct WorkerRegistration {
     pub selection: Arc<Selection>,
     /// The worker's range server, or `None` if it accepts no inbound connection.
     pub address: Option<SocketAddr>,
+    /// It is not replicated, so each attachment may name another.
+    pub job: JobName,
 }
 
 /// A holder's identity and range server.
@@ -276,6 +279,7 @@ pub struct StageRegistration {
     pub version: VersionId,
     pub selection: Arc<Selection>,
     pub address: SocketAddr,
+    pub share: Share,
 }
 
 /// How a worker ended its request.

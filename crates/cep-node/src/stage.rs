@@ -8,6 +8,7 @@ use std::time::Duration;
 use cep_layout::{PeerId, Selection, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
 use cep_messages::session::{Registration, StageRegistration};
+use cep_messages::share::Share;
 use cep_peer::ResolvedQuery;
 use cep_peer::internal::{Attachment, AttachmentEvent, Pool, Receiver};
 use cep_server::RangeServer;
@@ -73,11 +74,12 @@ impl Stages {
                 stage_id,
                 version,
                 selection,
+                share,
             } => {
                 let context = self.context.clone();
                 let task = tokio::spawn(async move {
                     if let Err(error) = context
-                        .run_stage(holder, address, stage_id, version, selection)
+                        .run_stage(holder, address, stage_id, version, selection, share)
                         .await
                     {
                         tracing::info!("stage {stage_id} has ended: {error}");
@@ -97,6 +99,7 @@ impl StageContext {
         stage_id: u64,
         version: VersionId,
         selection: Selection,
+        share: Share,
     ) -> Result<(), Error> {
         let client = self.client.clone();
         let selection = Arc::new(selection);
@@ -118,6 +121,7 @@ impl StageContext {
             self.pool.clone(),
             Handle::current(),
             self.download_limit,
+            share,
             Duration::ZERO,
         );
         let registration = Registration::Stage(StageRegistration {
@@ -126,6 +130,7 @@ impl StageContext {
             version,
             selection,
             address,
+            share,
         });
         let mut attachment = Attachment::new(
             client,

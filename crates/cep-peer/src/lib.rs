@@ -12,6 +12,7 @@ pub use cep_core::worker::{ReportState, StallReason, UnavailableExtent, Unavaila
 pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 pub use cep_messages::publication::PartNumber;
+pub use cep_messages::share::JobName;
 pub use cep_session::{
     ClusterStatus, Error, ErrorKind, LEADER_TIMEOUT, PeerOptions, PeerSettings, ReplicaEntry,
     SchedulerClient, Session, SessionEnd, SessionEvent, WaitLimits, catalog, get_cluster_status,

@@ -5,6 +5,7 @@
 
 use cep_layout::{RangeSet, Selection, SelectionItem, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
+use cep_messages::share::Share;
 use rustc_hash::FxHashMap;
 
 use crate::cells::{self, CellCounts, CellMask, RegionId};
@@ -87,6 +88,14 @@ fn needs_upload(state: &State, region: &Region) -> bool {
         }
     }
     demand_bytes > MIN_DEMAND_SHARE * supply_bytes
+}
+
+/// Returns the share of a worker that waits for some of `masks`.
+fn find_waiting_share(state: &State, version: VersionId, masks: &Masks) -> Option<Share> {
+    let find_region = |&(id, _): &(RegionId, CellMask)| state.index.find_region(version, id);
+    let mut regions = masks.iter().filter_map(find_region);
+    let waiter = regions.find_map(|region| region.waiters.workers.first())?;
+    Some(state.index[waiter.key].share)
 }
 
 /// Returns the bytes that `holder` can send in the remaining time beyond its first copies, if it
@@ -211,7 +220,9 @@ impl Stages {
             for (region, cells) in &mut slice {
                 *cells &= !share.map_or(0, |share| share.get_mask(*region));
             }
-            self.start_stage(state, (holder, id), slice, false);
+            if let Some(share) = find_waiting_share(state, id, &slice) {
+                self.start_stage(state, (holder, id), slice, (share, false));
+            }
         }
     }
 
@@ -310,7 +321,7 @@ impl Stages {
         if free_count > 0 {
             state.histories[key].last_route = holder;
             let slice = take_slice(&mut masks, free_count.div_ceil(2));
-            self.start_stage(state, (holder, id), slice, true);
+            self.start_stage(state, (holder, id), slice, (state.index[key].share, true));
         }
         true
     }
@@ -386,7 +397,7 @@ impl Stages {
         state: &mut State,
         (key, version): (PeerKey, VersionId),
         masks: Masks,
-        is_route: bool,
+        (share, is_route): (Share, bool),
     ) {
         let cells = cells::collect_cells(masks.into_iter());
         let layout = &state.versions[&version].layout;
@@ -409,6 +420,7 @@ impl Stages {
             stage_id,
             version,
             selection,
+            share,
         };
         state.send(key, Output::Holder(command));
     }

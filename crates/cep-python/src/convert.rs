@@ -18,11 +18,11 @@ pub type ReadFields = (String, i64, i64, Option<Vec<PatternFields>>);
 /// File count, byte count, and the digest in hexadecimal.
 pub type SealFields = (u32, u64, String);
 /// The fields of [`PeerSettings`] in their order.
-pub type PeerFields = (Text, Text, Option<bool>, Text, Text, Text);
+pub type PeerFields = (Text, Text, Option<bool>, Text, Text, Text, Text);
 type Text = Option<String>;
 
 pub fn build_peer_settings(fields: PeerFields) -> PeerSettings {
-    let (listen, advertise, no_relay, upload_limit, download_limit, location) = fields;
+    let (listen, advertise, no_relay, upload_limit, download_limit, location, job) = fields;
     PeerSettings {
         listen,
         advertise,
@@ -30,6 +30,7 @@ pub fn build_peer_settings(fields: PeerFields) -> PeerSettings {
         upload_limit,
         download_limit,
         location,
+        job,
     }
 }
 

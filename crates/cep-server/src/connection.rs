@@ -16,8 +16,11 @@ use cep_messages::pull::{
     MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, MAX_TEST_LEAF_COUNT,
     Pull, ToSource,
 };
+use cep_messages::share::Owner;
 use cep_store::BlockSource;
-use cep_transport::{Connection, FrameReader, FrameWriter, answer_ping, count_undelivered_bytes};
+use cep_transport::{
+    Connection, FrameReader, FrameWriter, Role, answer_ping, count_undelivered_bytes,
+};
 use futures_util::StreamExt;
 use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abortable};
 use futures_util::stream::FuturesUnordered;
@@ -134,6 +137,8 @@ impl BlockedWrite {
 struct Responder<'a> {
     state: &'a ServerState,
     last_use: LastUse,
+    /// The owner of all its pulls, unless the receiver is a node, which also pulls for others.
+    owner: Option<Owner>,
     reader: FrameReader,
     writer: FrameWriter,
     pulls: Vec<PendingPull>,
@@ -207,11 +212,12 @@ impl<'a> Responder<'a> {
         connection
             .writer
             .set_max_frame_bytes(MAX_RESPONSE_FRAME_BYTES);
-        let now = Instant::now();
+        let (now, identity) = (Instant::now(), &connection.identity);
         *last_use.lock() = Some(now.into_std());
         Self {
             state,
             last_use,
+            owner: (identity.role != Role::Node).then(|| identity.get_owner()),
             ticket: state.send_queue.create_ticket(connection.writer.get_ref()),
             reader: connection.reader,
             writer: connection.writer,
@@ -287,6 +293,7 @@ impl<'a> Responder<'a> {
             }
             ToSource::Pull(mut pull) => {
                 check_size(&pull.blocks)?;
+                pull.share.owner = self.owner.unwrap_or(pull.share.owner);
                 pull.is_test &= count_pull_bytes(&pull) <= MAX_TEST_LEAF_COUNT * LEAF_BYTES;
                 if pull.is_test {
                     (pull.is_optional, pull.read_ahead) = (false, 0..0);
@@ -351,7 +358,7 @@ impl<'a> Responder<'a> {
             return Ok(());
         };
         let queue = &state.send_queue;
-        let must_wait = queue.has_backlog() || state.contention.is_busy(now.into_std(), false);
+        let must_wait = queue.has_backlog() || state.contention.is_saturated(now.into_std());
         let backlog = must_wait.then(|| queue.get_load());
         match cache.get_demand().record_pull(now, &pull, backlog) {
             Decision::Serve => self.accept_pull(pull, now),
@@ -408,7 +415,7 @@ impl<'a> Responder<'a> {
             (Origin::None, pull) => Stage::Read(Response::absent(&pull, Absence::Unready), None),
         };
         self.waiting
-            .get_or_insert_with(|| state.contention.add_connection());
+            .get_or_insert_with(|| state.contention.add_connection(&pull));
         self.pulls.push(PendingPull {
             pull,
             key,
@@ -457,7 +464,10 @@ impl<'a> Responder<'a> {
 
     fn refuse_optional_pulls(&mut self, now: Instant) -> Result<(), ServeError> {
         let (contention, queue) = (&self.state.contention, &self.state.send_queue);
-        if self.has_optional_pull() && contention.is_busy(now.into_std(), queue.has_backlog()) {
+        let optional = self.pulls.iter().find(|pending| pending.pull.is_optional);
+        if let Some(share) = optional.map(|pending| pending.pull.share)
+            && contention.is_busy(now.into_std(), share, queue.has_backlog())
+        {
             for pending in self
                 .pulls
                 .extract_if(.., |pending| pending.is_refusable(now))
@@ -479,21 +489,20 @@ impl<'a> Responder<'a> {
         context: &mut Context<'_>,
         now: Instant,
     ) -> Result<Poll<()>, ServeError> {
-        let pulls = self.pulls.iter().enumerate();
-        let ready = pulls.filter(|(_, pending)| !matches!(pending.stage, Stage::Waiting(_)));
-        let next = ready.min_by_key(|(_, pending)| pending.key);
         // What the socket has not taken waits for this receiver, and not for the link.
-        let Some((index, pending)) = next.filter(|_| self.blocked_write.is_none()) else {
-            self.ticket.withdraw();
+        let is_ready = |pending: &&PendingPull| {
+            self.blocked_write.is_none() && !matches!(pending.stage, Stage::Waiting(_))
+        };
+        let keys = self
+            .pulls
+            .iter()
+            .filter(is_ready)
+            .map(|pending| pending.key);
+        let Poll::Ready(mut admission) = self.ticket.poll_admission(context, keys) else {
             return Ok(Poll::Pending);
         };
-        let byte_count = count_pull_bytes(&pending.pull);
-        let Poll::Ready(mut admission) =
-            self.ticket.poll_admission(context, pending.key, byte_count)
-        else {
-            return Ok(Poll::Pending);
-        };
-        let pending = self.pulls.swap_remove(index);
+        let index = (self.pulls.iter()).position(|pending| pending.key == admission.get_key());
+        let pending = self.pulls.swap_remove(index.expect("its key was offered"));
         let (response, _reservation) = match pending.stage {
             Stage::Read(response, reservation) => (response, reservation),
             Stage::Relayed(receiver, lacking) => (

@@ -1,11 +1,15 @@
 //! Decides whether the server is busy, so that optional pulls are referred to the scheduler.
 //!
 //! A referral helps only if other readers compete for this server: one reader that fills the link
-//! alone would gain nothing. See `journal/direct-reads.md`.
+//! alone would gain nothing. The scheduled pulls of other jobs do not count, since they have their
+//! own shares. See `journal/direct-reads.md`.
 
 use std::time::{Duration, Instant};
 
+use cep_messages::pull::Pull;
+use cep_messages::share::Share;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 /// The number of waiting connections from which a backlog of the link makes the server busy.
 const MIN_SHARING_COUNT: usize = 4;
@@ -21,27 +25,39 @@ pub(super) struct Contention(Mutex<ContentionState>);
 #[derive(Default)]
 struct ContentionState {
     connection_count: usize,
+    /// Those of each share, and under `None` those with optional pulls of any share.
+    class_counts: FxHashMap<Option<Share>, usize>,
     saturated_since: Option<Instant>,
 }
 
 /// Counts one connection with unanswered pulls while it exists.
-pub(super) struct WaitingConnection<'a>(&'a Contention);
+pub(super) struct WaitingConnection<'a>(&'a Contention, Option<Share>);
 
 impl Contention {
-    pub fn add_connection(&self) -> WaitingConnection<'_> {
-        let mut state = self.0.lock();
+    /// Counts a connection whose first unanswered pull is `pull`.
+    pub fn add_connection(&self, pull: &Pull) -> WaitingConnection<'_> {
+        let (mut state, class) = (self.0.lock(), (!pull.is_optional).then_some(pull.share));
+        *state.class_counts.entry(class).or_default() += 1;
         state.connection_count += 1;
         if state.connection_count == MIN_SATURATING_COUNT {
             state.saturated_since = Some(Instant::now());
         }
-        WaitingConnection(self)
+        WaitingConnection(self, class)
     }
 
-    pub fn is_busy(&self, now: Instant, has_link_backlog: bool) -> bool {
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        let since = self.0.lock().saturated_since;
+        since.is_some_and(|since| now >= since + SATURATION_THRESHOLD)
+    }
+
+    /// Returns whether the optional pulls of `share` are refused.
+    pub fn is_busy(&self, now: Instant, share: Share, has_link_backlog: bool) -> bool {
         let state = self.0.lock();
-        let is_saturated = |since| now >= since + SATURATION_THRESHOLD;
-        (has_link_backlog && state.connection_count >= MIN_SHARING_COUNT)
-            || state.saturated_since.is_some_and(is_saturated)
+        let counts = [None, Some(share)].map(|class| state.class_counts.get(&class));
+        let count: usize = counts.into_iter().flatten().sum();
+        drop(state);
+        (has_link_backlog && count >= MIN_SHARING_COUNT)
+            || (count >= MIN_SATURATING_COUNT && self.is_saturated(now))
     }
 }
 
@@ -49,6 +65,11 @@ impl Drop for WaitingConnection<'_> {
     fn drop(&mut self) {
         let mut state = self.0.0.lock();
         state.connection_count -= 1;
+        let count = state.class_counts.entry(self.1).or_default();
+        *count -= 1;
+        if *count == 0 {
+            state.class_counts.remove(&self.1);
+        }
         if state.connection_count < MIN_SATURATING_COUNT {
             state.saturated_since = None;
         }
@@ -57,26 +78,46 @@ impl Drop for WaitingConnection<'_> {
 
 #[cfg(test)]
 mod tests {
+    use cep_layout::VersionId;
+    use cep_messages::share::Owner;
+
     use super::*;
+
+    fn create_pull(job: &str, is_optional: bool) -> Pull {
+        Pull {
+            share: Share::new(Owner::default(), &job.parse().unwrap()),
+            is_optional,
+            ..Pull::new(VersionId(1), Vec::new())
+        }
+    }
 
     #[test]
     fn one_connection_never_makes_the_server_busy() {
-        let contention = Contention::default();
-        let _connection = contention.add_connection();
-        assert!(!contention.is_busy(Instant::now() + SATURATION_THRESHOLD, true));
+        let (contention, pull) = (Contention::default(), create_pull("a", true));
+        let _connection = contention.add_connection(&pull);
+        assert!(!contention.is_busy(Instant::now() + SATURATION_THRESHOLD, pull.share, true));
     }
 
     #[test]
     fn many_waiting_connections_are_busy_without_a_link_backlog() {
         let (contention, start) = (Contention::default(), Instant::now());
         let mut connections: Vec<_> = (0..MIN_SATURATING_COUNT)
-            .map(|_| contention.add_connection())
+            .map(|index| contention.add_connection(&create_pull(&index.to_string(), true)))
             .collect();
-        let later = Instant::now() + SATURATION_THRESHOLD;
-        assert!(!contention.is_busy(start, false));
-        assert!(contention.is_busy(later, false));
+        let (later, share) = (Instant::now() + SATURATION_THRESHOLD, Share::default());
+        assert!(!contention.is_busy(start, share, false));
+        assert!(contention.is_busy(later, share, false));
         connections.pop();
-        assert!(!contention.is_busy(later, false));
-        assert!(contention.is_busy(later, true));
+        assert!(!contention.is_busy(later, share, false));
+        assert!(contention.is_busy(later, share, true));
+    }
+
+    #[test]
+    fn scheduled_pulls_make_the_server_busy_only_for_their_job() {
+        let (contention, pull) = (Contention::default(), create_pull("a", false));
+        let _connections = [(); MIN_SATURATING_COUNT].map(|()| contention.add_connection(&pull));
+        let later = Instant::now() + SATURATION_THRESHOLD;
+        assert!(contention.is_busy(later, pull.share, true));
+        assert!(!contention.is_busy(later, create_pull("b", true).share, true));
     }
 }

@@ -1,4 +1,4 @@
-//! Admits responses to the uplink in order of priority, and only as fast as the link drains.
+//! Admits responses to the uplink in fair shares, and only as fast as the link drains.
 //!
 //! The queue of a saturated link then forms here, where urgent pulls can pass, and not in the
 //! kernel, where it delays this process's own requests and overflows. See
@@ -10,12 +10,16 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use cep_core::fair_queue::FairQueue;
 use cep_messages::dispatch::{Rank, UploadLoad};
 use cep_messages::pull::Pull;
+use cep_messages::share::Share;
 use cep_transport::{RateLimiter, SharedStream};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::count_pull_bytes;
 use super::drain_meter::DrainMeter;
 use super::interface_meter::InterfaceMeter;
 use super::socket::get_device_queue_bytes;
@@ -40,15 +44,52 @@ const MAX_DEVICE_DELAY: Duration = Duration::from_millis(200);
 const DELAY_LIFETIME: Duration = Duration::from_millis(300);
 /// The queue has a backlog once it has not been empty for this long.
 const BUSY_THRESHOLD: Duration = Duration::from_millis(20);
+/// A response costs its share at least this much, for its headers.
+const MIN_RESPONSE_BYTES: u64 = 256;
 
-/// Orders responses: tests first, then by priority, then by the age of their assignments, as receivers do, and then
-/// by arrival.
+/// Orders the responses of a share: by priority, then by the age of their assignments, as receivers
+/// do, and then by arrival.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct TicketKey {
-    is_transfer: bool,
+    /// `None` for a test, which precedes all shares.
+    share: Option<Share>,
     priority: u8,
     rank: Option<Rank>,
     number: u64,
+    byte_count: u64,
+}
+
+/// The first response of each share of each connection, with the connection's waker.
+#[derive(Default)]
+struct Tickets {
+    tests: BTreeMap<TicketKey, Waker>,
+    transfers: FairQueue<TicketKey, Waker>,
+}
+
+impl Tickets {
+    fn insert(&mut self, key: TicketKey, waker: Waker) {
+        match key.share {
+            Some(share) => self.transfers.insert(share, key, waker),
+            None => drop(self.tests.insert(key, waker)),
+        }
+    }
+
+    fn remove(&mut self, key: &TicketKey) {
+        match key.share {
+            Some(share) => self.transfers.remove(share, key),
+            None => self.tests.remove(key),
+        };
+    }
+
+    fn get_first(&self) -> Option<(TicketKey, &Waker)> {
+        let get_transfer = || (self.transfers.get_first()).map(|(_, key, waker)| (key, waker));
+        let (&key, waker) = self.tests.first_key_value().or_else(get_transfer)?;
+        Some((key, waker))
+    }
+
+    fn get_first_key(&self) -> Option<TicketKey> {
+        Some(self.get_first()?.0)
+    }
 }
 
 pub(super) struct SendQueue {
@@ -58,7 +99,7 @@ pub(super) struct SendQueue {
 }
 
 struct QueueState {
-    tickets: BTreeMap<TicketKey, Waker>,
+    tickets: Tickets,
     /// The bytes of the admitted responses that have not reached their sockets.
     admitted_bytes: u64,
     /// The sockets that may have bytes in the device's queue.
@@ -85,18 +126,20 @@ struct QueueState {
     busy_duration: Duration,
 }
 
-/// A connection's entry in the queue, for its most urgent response.
+type Keys = SmallVec<[TicketKey; 2]>;
+
+/// A connection's entries in the queue: its most urgent response of each share.
 pub(super) struct Ticket<'a> {
     queue: &'a SendQueue,
     socket: Arc<SharedStream>,
-    key: Option<TicketKey>,
+    keys: Keys,
     retry_at: Option<Instant>,
 }
 
 /// An admitted response. Drop it once its bytes have been offered to the socket.
 pub(super) struct Admission<'a> {
     queue: &'a SendQueue,
-    expected_bytes: u64,
+    key: TicketKey,
     sent_bytes: u64,
     socket: Weak<SharedStream>,
 }
@@ -108,7 +151,7 @@ impl SendQueue {
     pub fn new(upload_limit: Option<u64>) -> Self {
         let now = Instant::now();
         let state = QueueState {
-            tickets: BTreeMap::new(),
+            tickets: Tickets::default(),
             admitted_bytes: 0,
             sockets: Vec::new(),
             closed_until: now,
@@ -134,10 +177,11 @@ impl SendQueue {
 
     pub fn create_key(&self, pull: &Pull) -> TicketKey {
         TicketKey {
-            is_transfer: !pull.is_test,
+            share: (!pull.is_test).then_some(pull.share),
             priority: pull.priority,
             rank: pull.rank,
             number: self.key_count.fetch_add(1, Ordering::Relaxed),
+            byte_count: count_pull_bytes(pull),
         }
     }
 
@@ -145,7 +189,7 @@ impl SendQueue {
         Ticket {
             queue: self,
             socket: Arc::new(socket.clone()),
-            key: None,
+            keys: Keys::new(),
             retry_at: None,
         }
     }
@@ -253,7 +297,7 @@ impl QueueState {
     }
 
     fn wake_first(&mut self) {
-        if let Some((_, waker)) = self.tickets.first_key_value() {
+        if let Some((_, waker)) = self.tickets.get_first() {
             waker.wake_by_ref();
         }
     }
@@ -267,38 +311,42 @@ impl QueueState {
     }
 
     fn end_backlog_if_empty(&mut self) {
-        if self.tickets.is_empty() && self.backlog_since.take().is_some() {
+        if self.tickets.get_first().is_none() && self.backlog_since.take().is_some() {
             self.update_busy_time();
         }
     }
 }
 
 impl<'a> Ticket<'a> {
-    /// Admits the response `key` of about `byte_count` bytes. While that is pending, the task is
-    /// woken when it becomes the first, and must poll again at [`Ticket::get_retry_time`].
+    /// Admits one of the responses `ready_keys`. While that is pending, the task is woken when one
+    /// of them becomes the first, and must poll again at [`Ticket::get_retry_time`].
     pub fn poll_admission(
         &mut self,
         context: &Context<'_>,
-        key: TicketKey,
-        byte_count: u64,
+        ready_keys: impl Iterator<Item = TicketKey>,
     ) -> Poll<Admission<'a>> {
+        let keys = select_first_keys(ready_keys);
         let (mut state, now) = (self.queue.state.lock(), Instant::now());
-        if self.key != Some(key) {
-            let previous = self.key.replace(key);
-            state.tickets.insert(key, context.waker().clone());
-            previous.inspect(|previous| drop(state.tickets.remove(previous)));
-            if previous.is_some_and(|previous| previous < key) {
+        self.retry_at = None;
+        if self.keys != keys {
+            let old_first = state.tickets.get_first_key();
+            for &key in keys.iter().filter(|key| !self.keys.contains(key)) {
+                state.tickets.insert(key, context.waker().clone());
+            }
+            for key in self.keys.iter().filter(|key| !keys.contains(key)) {
+                state.tickets.remove(key);
+            }
+            let first = state.tickets.get_first_key();
+            if first != old_first && first.is_some_and(|first| !keys.contains(&first)) {
                 state.wake_first();
             }
+            self.keys = keys;
         }
-        self.retry_at = None;
-        if state
-            .tickets
-            .first_key_value()
-            .is_some_and(|(first, _)| *first != key)
-        {
+        state.end_backlog_if_empty();
+        let first = state.tickets.get_first_key();
+        let Some(key) = first.filter(|first| self.keys.contains(first)) else {
             return Poll::Pending;
-        }
+        };
         if now >= state.closed_until
             && let Some(delay) = state.get_delay(now)
         {
@@ -311,13 +359,13 @@ impl<'a> Ticket<'a> {
             return Poll::Pending;
         }
         state.tickets.remove(&key);
-        self.key = None;
-        state.admitted_bytes += byte_count;
-        state.drain_meter.add_bytes(byte_count);
+        self.keys.retain(|other| *other != key);
+        state.admitted_bytes += key.byte_count;
+        state.drain_meter.add_bytes(key.byte_count);
         state.wake_first();
         Poll::Ready(Admission {
             queue: self.queue,
-            expected_bytes: byte_count,
+            key,
             sent_bytes: 0,
             socket: Arc::downgrade(&self.socket),
         })
@@ -331,12 +379,24 @@ impl<'a> Ticket<'a> {
     pub fn withdraw(&mut self) {
         self.retry_at = None;
         let mut state = self.queue.state.lock();
-        if let Some(key) = self.key.take() {
-            state.tickets.remove(&key);
+        if !self.keys.is_empty() {
+            (self.keys.drain(..)).for_each(|key| state.tickets.remove(&key));
             state.wake_first();
         }
         state.end_backlog_if_empty();
     }
+}
+
+/// Returns the lowest of `keys` in each share, in ascending order.
+fn select_first_keys(keys: impl Iterator<Item = TicketKey>) -> Keys {
+    let mut firsts = Keys::new();
+    for key in keys {
+        match firsts.binary_search_by_key(&key.share, |first| first.share) {
+            Ok(index) => firsts[index] = firsts[index].min(key),
+            Err(index) => firsts.insert(index, key),
+        }
+    }
+    firsts
 }
 
 impl Drop for Ticket<'_> {
@@ -346,6 +406,10 @@ impl Drop for Ticket<'_> {
 }
 
 impl Admission<'_> {
+    pub fn get_key(&self) -> TicketKey {
+        self.key
+    }
+
     pub fn set_sent_bytes(&mut self, byte_count: u64) {
         self.sent_bytes = byte_count;
     }
@@ -354,14 +418,19 @@ impl Admission<'_> {
 impl Drop for Admission<'_> {
     fn drop(&mut self) {
         let (mut state, now) = (self.queue.state.lock(), Instant::now());
-        state.admitted_bytes -= self.expected_bytes;
+        state.admitted_bytes -= self.key.byte_count;
         state.sent_bytes += self.sent_bytes;
         state
             .drain_meter
-            .replace_bytes(self.expected_bytes, self.sent_bytes);
+            .replace_bytes(self.key.byte_count, self.sent_bytes);
         let limited_until = now + self.queue.limiter.reserve(now, self.sent_bytes);
+        let old_first = state.tickets.get_first_key();
+        if let Some(share) = self.key.share {
+            let cost = self.sent_bytes.max(MIN_RESPONSE_BYTES);
+            state.tickets.transfers.charge(share, cost);
+        }
         // A measurement during the write has counted these bytes, which may have left since.
-        if state.closed_until > now {
+        if state.closed_until > now || state.tickets.get_first_key() != old_first {
             state.wake_first();
         }
         state.closed_until = limited_until;

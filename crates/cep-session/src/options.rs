@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use cep_layout::{Location, parse_size};
+use cep_messages::share::JobName;
 use cep_transport::{AddressError, is_ip_text, resolve_server_address, resolves_to};
 
 use crate::{Error, ErrorKind};
@@ -28,6 +29,8 @@ pub struct PeerOptions {
     pub download_limit: Option<u64>,
     /// The position of this host in the network, for the planner.
     pub location: Location,
+    /// The job of a client's requests and reads. Saturated sources give each job an equal share.
+    pub job: JobName,
     /// How long a worker waits for its sources.
     pub wait_limits: WaitLimits,
 }
@@ -61,6 +64,8 @@ pub struct PeerSettings {
     pub upload_limit: Option<String>,
     pub download_limit: Option<String>,
     pub location: Option<String>,
+    /// The default is the Slurm job array or job, if there is one.
+    pub job: Option<String>,
 }
 
 impl PeerSettings {
@@ -81,6 +86,10 @@ impl PeerSettings {
             download_limit: setting("download_limit", &self.download_limit).parse(parse_rate)?,
             location: setting("location", &self.location)
                 .parse(str::parse)?
+                .unwrap_or_default(),
+            job: setting("job", &self.job)
+                .parse(str::parse)?
+                .or_else(find_slurm_job)
                 .unwrap_or_default(),
             wait_limits: WaitLimits::default(),
         };
@@ -121,6 +130,13 @@ impl PeerOptions {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns the name of the Slurm job array or job of this process.
+fn find_slurm_job() -> Option<JobName> {
+    let read_id = |variable| std::env::var(variable).ok()?.parse::<u64>().ok();
+    let id = read_id("SLURM_ARRAY_JOB_ID").or_else(|| read_id("SLURM_JOB_ID"))?;
+    format!("slurm-{id}").parse().ok()
 }
 
 /// The text of one option, and the argument or variable that it came from.

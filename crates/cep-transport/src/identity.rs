@@ -3,6 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use cep_messages::revocation::UnixMilliseconds;
+use cep_messages::share::{DEFAULT_WEIGHT, Owner};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +67,11 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// Returns the owner of the shares of this credential's jobs.
+    pub fn get_owner(&self) -> Owner {
+        Owner::new(&self.name, DEFAULT_WEIGHT)
+    }
+
     pub(crate) fn to_uris(&self) -> [String; 2] {
         [
             format!("cep:{}:{}", self.role, self.name),

@@ -90,12 +90,22 @@ impl PeerArguments {
             upload_limit: self.upload_limit.clone(),
             download_limit: self.download_limit.clone(),
             location: self.location.clone(),
+            job: None,
         }
     }
 
     /// Returns the options, with those that are absent taken from the environment.
     pub fn resolve_options(&self) -> Result<PeerOptions, cep_peer::Error> {
-        let options = self.get_settings().resolve()?;
+        self.resolve_job_options(None)
+    }
+
+    /// Like [`Self::resolve_options`], for a command that has the argument `--job`.
+    pub fn resolve_job_options(&self, job: Option<String>) -> Result<PeerOptions, cep_peer::Error> {
+        let settings = PeerSettings {
+            job,
+            ..self.get_settings()
+        };
+        let options = settings.resolve()?;
         // A port in the environment is shared by every process of a job.
         let port_source = if options.listen.is_some() {
             &self.listen

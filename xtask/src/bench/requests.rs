@@ -204,6 +204,7 @@ impl Requester {
     async fn run_session(&self, scheduler: &SchedulerClient, offset: u64) -> Result<()> {
         let item = SelectionItem::new(0, Some((offset..offset + REQUEST_BYTES).into()));
         let mut session = scheduler.open_session(Registration::Worker(WorkerRegistration {
+            job: Default::default(),
             request: RequestId(rand::random()),
             version: self.version.id,
             selection: Arc::new(Selection::new([item])?),

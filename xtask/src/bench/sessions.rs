@@ -103,6 +103,7 @@ async fn open_sessions(
     let (sender, attachments) = mpsc::unbounded_channel();
     for index in 0..session_count {
         let registration = WorkerRegistration {
+            job: Default::default(),
             request: RequestId(index as u64),
             version,
             selection: selection.clone(),

@@ -9,6 +9,7 @@ use cep_messages::log::StoredRegistration;
 use cep_messages::session::{
     CallError, CloseReason, Registration, Reply, StageRegistration, Subject, WorkerRegistration,
 };
+use cep_messages::share::{DEFAULT_WEIGHT, Owner, Share};
 
 use super::{HolderSession, Leader, Session, SessionId, SessionKind};
 use crate::nodes::NodeRecord;
@@ -155,8 +156,15 @@ impl Leader {
             kind,
             location,
         );
-        self.planner
-            .add_worker(now, peer, worker.address, worker.version, worker.selection);
+        let share = Share::new(Owner::new(caller, DEFAULT_WEIGHT), &worker.job);
+        self.planner.add_worker(
+            now,
+            peer,
+            worker.address,
+            worker.version,
+            worker.selection,
+            share,
+        );
         self.planner.set_credential(peer, caller);
         self.planner
             .set_location(peer, &self.sessions[&session_id].location);
@@ -176,6 +184,7 @@ impl Leader {
             stage_id,
             version,
             selection,
+            share,
             ..
         } = stage;
         let holder_session = self
@@ -208,7 +217,7 @@ impl Leader {
             location,
         );
         self.planner
-            .add_stager(now, peer, holder, stage_id, version, selection);
+            .add_stager(now, peer, (holder, stage_id), version, selection, share);
         Ok(Reply::Acknowledged { peer })
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cep_layout::{PeerId, RequestId};
 use cep_messages::admin::RequestState;
-use cep_messages::log::{StoredRegistration, UnixSeconds};
-use cep_messages::session::{InstanceId, WorkerRegistration};
+use cep_messages::log::{RegistrationV1, StoredRegistration, UnixSeconds};
+use cep_messages::session::InstanceId;
 use serde::{Deserialize, Deserializer};
 
 use super::{RequestRecord, RequestTable, Retention};
@@ -40,7 +40,7 @@ struct RequestRecordV1 {
 fn decode_registration<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<StoredRegistration, D::Error> {
-    Ok((&WorkerRegistration::deserialize(deserializer)?).into())
+    Ok((&RegistrationV1::deserialize(deserializer)?).into())
 }
 
 impl From<RequestTableV1> for RequestTable {

@@ -264,10 +264,16 @@ fn size_of_the_state_is_independent_of_the_selections() {
 #[test]
 fn registration_in_a_log_of_format_1_is_the_same_request() {
     let mut fixture = StateFixture::new();
+    let worker = create_worker_registration(7, WHOLE_FILE.into());
     let command = RequestCommand::RegisterWithSelection {
         owner: OWNER.into(),
         instance: InstanceId(1),
-        registration: create_worker_registration(7, WHOLE_FILE.into()),
+        registration: cep_messages::log::RegistrationV1 {
+            request: worker.request,
+            version: worker.version,
+            selection: worker.selection,
+            address: worker.address,
+        },
         requested_bytes: 1,
     };
     assert_eq!(cep_messages::encode(&command)[0], 0, "the variant index");

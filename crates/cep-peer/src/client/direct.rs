@@ -7,6 +7,7 @@ use bytes::Bytes;
 use cep_core::source_choice::SILENCE_TIMEOUT;
 use cep_layout::{Extent, Hash, LEAF_BYTES, RangeSet};
 use cep_messages::pull::{BlockOutcome, BlockRequest, Pull};
+use cep_messages::share::Share;
 use cep_proof::{Anchors, Block, ProofError, Tree, get_leaf_bytes};
 use cep_session::resume_panic;
 use futures_util::StreamExt;
@@ -104,13 +105,18 @@ impl<'a> DirectFetch<'a> {
     }
 
     /// Makes one attempt for each missing block, and returns whether none remains. Cancel-safe.
-    pub async fn fetch_missing(&mut self, pool: &Pool, statistics: &SharedStatistics) -> bool {
+    pub async fn fetch_missing(
+        &mut self,
+        pool: &Pool,
+        share: Share,
+        statistics: &SharedStatistics,
+    ) -> bool {
         let (files, mut fetches) = (self.files, FuturesUnordered::new());
         for (index, block) in self.blocks.iter().enumerate() {
             if self.outcomes[index] != Some(Ok(())) {
                 let file = &files[block.file_index];
                 fetches.push(async move {
-                    let mut fetch = create_fetch(pool, file, block);
+                    let mut fetch = create_fetch(pool, share, file, block);
                     let result = fetch_block(pool, &mut fetch, file, block).await;
                     statistics.lock().record_direct_pulls(fetch.counts);
                     (index, result)
@@ -228,8 +234,14 @@ fn split_leaves(leaves: &RangeSet, line_leaf_count: u64) -> Vec<RangeSet> {
     blocks
 }
 
-fn create_fetch(pool: &Pool, file: &FileSelection, block: &PlannedBlock<'_>) -> Fetch {
+fn create_fetch(
+    pool: &Pool,
+    share: Share,
+    file: &FileSelection,
+    block: &PlannedBlock<'_>,
+) -> Fetch {
     let pull = Pull {
+        share,
         is_optional: true,
         is_referable: true,
         ..Pull::new(file.location.version, vec![block.request.clone()])

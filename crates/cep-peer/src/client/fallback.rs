@@ -43,7 +43,9 @@ impl ClientState {
                     if !self.scheduler.has_leader() {
                         let plan = || DirectFetch::plan(&self.buffers, &files);
                         if let Some(fetch) = fetch.get_or_insert_with(plan)
-                            && fetch.fetch_missing(&self.pool, &self.statistics).await
+                            && fetch
+                                .fetch_missing(&self.pool, self.share, &self.statistics)
+                                .await
                         {
                             return;
                         }

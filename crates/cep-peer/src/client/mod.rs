@@ -22,6 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
+use cep_messages::share::Share;
 use cep_session::{Error, PeerOptions, SchedulerClient, catalog, resume_panic};
 use cep_transport::{Config, Endpoint, RateLimiter, Role};
 use futures_util::stream::BoxStream;
@@ -69,6 +70,8 @@ pub struct Client(Arc<ClientState>);
 struct ClientState {
     config: Config,
     peer: PeerOptions,
+    /// The share that pays for the direct reads.
+    share: Share,
     scheduler: SchedulerClient,
     locations: Locations,
     losses: Losses,
@@ -94,6 +97,7 @@ impl Client {
     /// Like [`Self::new`]. `peer` applies to each scheduled request, which relays while it runs.
     pub fn with_peer_options(config: Config, peer: PeerOptions) -> Result<Self, ClientError> {
         let endpoint = Endpoint::new(&config).map_err(Error::other)?;
+        let share = Share::new(endpoint.identity().get_owner(), &peer.job);
         let scheduler = SchedulerClient::with_endpoint(&config, endpoint);
         let pool = Pool::get_shared(&config, &scheduler);
         let statistics = SharedStatistics::default();
@@ -110,6 +114,7 @@ impl Client {
             ),
             config,
             peer,
+            share,
             scheduler,
             pool,
             statistics,

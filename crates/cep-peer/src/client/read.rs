@@ -190,7 +190,9 @@ impl ClientState {
         }));
         let mut direct_bytes = 0;
         if let Some(mut fetch) = DirectFetch::plan(&self.buffers, &files) {
-            fetch.fetch_missing(&self.pool, &self.statistics).await;
+            fetch
+                .fetch_missing(&self.pool, self.share, &self.statistics)
+                .await;
             direct_bytes = take_received(fetch, &mut pending, &mut results);
         }
 

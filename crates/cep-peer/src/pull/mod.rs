@@ -16,6 +16,7 @@ use cep_core::worker::{Action, RelayState, Worker};
 use cep_layout::{RequestLayout, VersionId};
 use cep_messages::dispatch::{Rank, WorkerReport};
 use cep_messages::pull::BlockRequest;
+use cep_messages::share::Share;
 use cep_server::RelayOrigin;
 use cep_session::Error;
 use cep_store::worker::WorkerStore;
@@ -55,6 +56,8 @@ pub struct Receiver {
     state: Mutex<ReceiverState>,
     store: Arc<WorkerStore>,
     version: VersionId,
+    /// The share that pays for its pulls.
+    share: Share,
     pool: Pool,
     runtime: Handle,
     offload_permits: Arc<Semaphore>,
@@ -101,6 +104,7 @@ impl Receiver {
         pool: Pool,
         runtime: Handle,
         download_limit: Option<u64>,
+        share: Share,
         waited: Duration,
     ) -> (Arc<Self>, mpsc::UnboundedReceiver<ReceiverEvent>) {
         let (events, event_receiver) = mpsc::unbounded_channel();
@@ -123,6 +127,7 @@ impl Receiver {
             state: Mutex::new(state),
             store,
             version,
+            share,
             pool,
             offload_permits: storing::create_offload_permits(&runtime),
             stream_consumed: Notify::new(),

@@ -94,6 +94,7 @@ impl Receiver {
             node: planned.node,
             source: planned.source,
             rank: planned.rank,
+            share: self.share,
             priority: planned.priority,
             read_ahead,
             ..Pull::new(self.version, blocks.collect())

@@ -8,6 +8,7 @@ use cep_core::monitor::SUSPICION_TIMEOUT;
 use cep_core::worker::Worker;
 use cep_layout::{Hash, RangeSet, RequestId, RequestLayout};
 use cep_messages::session::{Registration, WorkerRegistration};
+use cep_messages::share::Share;
 use cep_proof::get_covering_leaves;
 use cep_server::RangeServer;
 use cep_session::address::{bind_worker_listener, find_advertised_ip};
@@ -108,6 +109,7 @@ pub(super) async fn start(
         pool,
         runtime.clone(),
         request.peer.download_limit,
+        Share::new(endpoint.identity().get_owner(), &request.peer.job),
         wait.get_waited(),
     );
     receiver.update(|worker, _| match &request.destination {
@@ -141,6 +143,7 @@ pub(super) async fn start(
         version: layout.version().id,
         selection: layout.selection().clone(),
         address,
+        job: request.peer.job.clone(),
     });
     let client = client.with_location(request.peer.location.clone());
     let mut attachment = Attachment::new(client, registration, &query, (receiver, events), server);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cep_layout::{Selection, VersionId};
 use cep_messages::dispatch::StreamWindow;
+use cep_messages::share::Share;
 
 use super::entry_indexes::EntryIndexes;
 use super::region::{EntryIndex, UNLISTED};
@@ -76,6 +77,8 @@ pub struct Request {
     pub version: VersionId,
     pub selection: Arc<Selection>,
     pub role: Role,
+    /// The job, whose share of the links pays for its assignments.
+    pub share: Share,
     pub has_snapshot: bool,
     /// Whether it started after its version had a cache, which then replaces the holders.
     pub prefers_caches: bool,
@@ -96,11 +99,12 @@ pub struct Request {
 }
 
 impl Request {
-    pub fn new(version: VersionId, selection: Arc<Selection>, role: Role) -> Self {
+    pub fn new(version: VersionId, selection: Arc<Selection>, role: Role, share: Share) -> Self {
         Self {
             version,
             selection,
             role,
+            share,
             has_snapshot: false,
             prefers_caches: false,
             shape: Shape::default(),

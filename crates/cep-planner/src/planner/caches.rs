@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cep_layout::{PeerId, RangeSet, Selection, SelectionItem, VersionId};
 use cep_messages::dispatch::{Snapshot, WorkerReport};
+use cep_messages::share::Share;
 
 use super::Planner;
 use crate::cells;
@@ -58,7 +59,7 @@ impl Planner {
             .manifest
             .file_count();
         let selection = Selection::new([SelectionItem::new(0..file_count, None)]).ok()?;
-        let request = Request::new(version, Arc::new(selection), Role::Stage);
+        let request = Request::new(version, Arc::new(selection), Role::Stage, Share::default());
         let peer = Peer {
             id,
             address: self.state.peers.get(holder)?.address,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cep_layout::{Location, Manifest, NodeId, PeerId, Placement, Selection, VersionId};
 use cep_messages::dispatch::Holdings;
+use cep_messages::share::Share;
 
 use super::Planner;
 use crate::index::{Request, Role};
@@ -95,6 +96,7 @@ impl Planner {
         address: Option<SocketAddr>,
         version: VersionId,
         selection: Arc<Selection>,
+        share: Share,
     ) {
         if self.state.versions.contains_key(&version) {
             let request = Request::new(
@@ -105,6 +107,7 @@ impl Planner {
                 } else {
                     Role::Leaf
                 },
+                share,
             );
             self.insert_peer(
                 now,
@@ -124,10 +127,10 @@ impl Planner {
         &mut self,
         now: Duration,
         peer: PeerId,
-        holder: PeerId,
-        stage_id: u64,
+        (holder, stage_id): (PeerId, u64),
         version: VersionId,
         selection: Arc<Selection>,
+        share: Share,
     ) {
         let peers = &self.state.peers;
         let Some((holder, _)) = peers.find_holder(holder) else {
@@ -142,7 +145,7 @@ impl Planner {
             let key = self.insert_peer(
                 now,
                 peer,
-                Some(Request::new(version, selection, Role::Stage)),
+                Some(Request::new(version, selection, Role::Stage, share)),
                 Some(holder),
             );
             if let Some(previous) = self.stages.attach(&self.state, key, stage_id) {

@@ -15,6 +15,7 @@ use cep_messages::dispatch::{
     Assignment, AssignmentId, AssignmentResult, Holdings, Progress, Shortfall, ShortfallCause,
     Snapshot, StageCommand, WorkerCommand, WorkerReport,
 };
+use cep_messages::share::Share;
 use cep_planner::{Output, Planner};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -268,12 +269,22 @@ impl Cluster {
         let (version, selection) = (receiver.version, receiver.selection.clone());
         let address = receiver.has_address.then(|| self.get_address(peer));
         match receiver.stage {
-            Some((holder, id)) => self
-                .planner
-                .add_stager(self.now, peer, holder, id, version, selection),
-            None => self
-                .planner
-                .add_worker(self.now, peer, address, version, selection),
+            Some((holder, id)) => self.planner.add_stager(
+                self.now,
+                peer,
+                (holder, id),
+                version,
+                selection,
+                Share::default(),
+            ),
+            None => self.planner.add_worker(
+                self.now,
+                peer,
+                address,
+                version,
+                selection,
+                Share::default(),
+            ),
         }
         if let Some(rack) = self.get_rack(peer) {
             self.planner
@@ -348,6 +359,7 @@ impl Cluster {
                 stage_id,
                 version,
                 selection,
+                ..
             }) => {
                 self.add_receiver(version, selection, true, Some((peer, stage_id)));
             }

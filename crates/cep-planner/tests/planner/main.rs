@@ -387,7 +387,14 @@ fn a_request_beyond_its_window_of_entries_is_assigned_every_cell_once() {
             ..Holdings::new(version, segments)
         },
     );
-    planner.add_worker(now, worker, Some(address), version, Arc::new(selection));
+    planner.add_worker(
+        now,
+        worker,
+        Some(address),
+        version,
+        Arc::new(selection),
+        Default::default(),
+    );
 
     let mut report = WorkerReport::Snapshot(Snapshot {
         missing_cells: all.clone(),

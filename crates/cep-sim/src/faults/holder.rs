@@ -110,7 +110,10 @@ impl World {
         }
         if let (
             StageCommand::Start {
-                version, selection, ..
+                version,
+                selection,
+                share,
+                ..
             },
             Some(holder),
         ) = (command, self.sessions[&process].peer)
@@ -122,6 +125,7 @@ impl World {
                 version,
                 selection: query.selection.clone(),
                 address: get_address(host),
+                share,
             };
             let stage = self.network.spawn_process(host);
             self.start_receiver(stage, query, Registration::Stage(registration));

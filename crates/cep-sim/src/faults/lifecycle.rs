@@ -52,6 +52,7 @@ impl World {
         let job = self.get_job(process);
         let (query, stream) = (job.query.clone(), job.stream.clone());
         let registration = WorkerRegistration {
+            job: Default::default(),
             request: RequestId(host as u64),
             version: VERSION,
             selection: query.selection.clone(),

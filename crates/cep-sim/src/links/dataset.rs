@@ -82,6 +82,7 @@ impl Dataset {
                 WorkloadError::InvalidSelection { worker, cause }
             })?;
             Ok(Registration::Worker(WorkerRegistration {
+                job: node.job.clone(),
                 request: RequestId(host as u64),
                 version: VERSION,
                 selection: Arc::new(selection),

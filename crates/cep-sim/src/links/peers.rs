@@ -8,6 +8,7 @@ use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::{PeerId, Selection};
 use cep_messages::dispatch::StageCommand;
 use cep_messages::session::{HolderReport, Notice, Registration, Report, StageRegistration};
+use cep_messages::share::Share;
 
 use super::messages::{Connection, Message, Response};
 use super::scheduler::{ELECTION_TIME, SessionInput, SessionOutput};
@@ -101,7 +102,8 @@ impl Simulation<'_> {
                 let (now, selection) = (self.queue.now(), worker.selection.clone());
                 let window_share = self.options.window_share;
                 let store = store.filter(|_| window_share.is_none()).unwrap_or_default();
-                let mut receiver = Receiver::new(now, self.dataset, selection, store);
+                let share = self.hosts[host].node.get_share();
+                let mut receiver = Receiver::new(now, self.dataset, selection, store, share);
                 if let Some(share) = window_share {
                     let window_bytes = receiver.layout.requested_bytes() as f64 * share;
                     receiver.worker.start_stream(window_bytes as u64);
@@ -115,15 +117,28 @@ impl Simulation<'_> {
         self.hosts[host].process = Some(self.start_peer(host, registration, receiver));
     }
 
-    fn start_stage(&mut self, holder: PeerIndex, stage_id: u64, selection: Arc<Selection>) {
+    fn start_stage(
+        &mut self,
+        holder: PeerIndex,
+        stage_id: u64,
+        selection: Arc<Selection>,
+        share: Share,
+    ) {
         let (now, host) = (self.queue.now(), self.peers[holder].host);
-        let receiver = Receiver::new(now, self.dataset, selection.clone(), Default::default());
+        let receiver = Receiver::new(
+            now,
+            self.dataset,
+            selection.clone(),
+            Default::default(),
+            share,
+        );
         let registration = Registration::Stage(StageRegistration {
             holder: self.peers[holder].id.expect("the holder is attached"),
             stage_id,
             version: VERSION,
             selection,
             address: get_address(host),
+            share,
         });
         let stage = self.start_peer(host, registration, Some(receiver));
         self.hosts[host].stages.insert(stage_id, stage);
@@ -218,8 +233,11 @@ impl Simulation<'_> {
                 if let Some(stage) = self.hosts[peer.host].stages.remove(&stage_id) {
                     self.stop_peer(stage);
                 }
-                if let StageCommand::Start { selection, .. } = command {
-                    self.start_stage(index, stage_id, Arc::new(selection));
+                if let StageCommand::Start {
+                    selection, share, ..
+                } = command
+                {
+                    self.start_stage(index, stage_id, Arc::new(selection), share);
                 }
             }
             SessionOutput::Notice(Notice::Closed(_)) if peer.is_attached => {

@@ -15,14 +15,13 @@ use cep_messages::session::{CallError, InstanceId, Notice, Registration, Reply, 
 use serde::Serialize;
 
 use super::Dataset;
+use super::workload::OWNER;
 
 /// The time from the failure of a leader until the peers have found the next one.
 pub const ELECTION_TIME: Duration = Duration::from_secs(1);
 /// The virtual time of a step, so that the clock advances even if no CPU time is charged.
 const MIN_STEP_TIME: Duration = Duration::from_micros(10);
 const SNAPSHOT_CALL: &str = "handle_report (snapshot)";
-/// The name in every credential.
-const OWNER: &str = "model";
 
 type AttachRequest = Box<(Registration, Location)>;
 

@@ -1,8 +1,8 @@
 //! The range server: a relay's wait for its own data, and the send queue of a process.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use cep_core::fair_queue::FairQueue;
 use cep_core::worker::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 use cep_layout::RangeSet;
 use cep_messages::dispatch::{Rank, UploadLoad};
@@ -39,8 +39,8 @@ pub(super) struct DeferredPull {
 
 #[derive(Default)]
 pub(super) struct SendQueue {
-    /// By priority, rank and arrival.
-    pulls: BTreeMap<(u8, Option<Rank>, u64), PendingPull>,
+    /// Within a share, by priority, rank and arrival.
+    pulls: FairQueue<(u8, Option<Rank>, u64), PendingPull>,
     arrival_count: u64,
     pub timer: Option<Duration>,
     sent_bytes: u64,
@@ -170,7 +170,7 @@ impl Simulation<'_> {
         send_queue.arrival_count += 1;
         let Pull { priority, rank, .. } = pending.pull;
         let key = (priority, rank, send_queue.arrival_count);
-        send_queue.pulls.insert(key, pending);
+        send_queue.pulls.insert(pending.pull.share, key, pending);
         if send_queue.timer.is_none() {
             self.run_send_queue(host);
         }
@@ -184,7 +184,7 @@ impl Simulation<'_> {
                 &mut self.hosts[host].send_queue,
                 &self.network.hosts[host].up,
             );
-            let Some(first) = send_queue.pulls.first_entry() else {
+            let Some((share, &key, _)) = send_queue.pulls.get_first() else {
                 send_queue.busy_time += send_queue.get_busy_duration(now);
                 send_queue.busy_since = None;
                 return;
@@ -197,7 +197,7 @@ impl Simulation<'_> {
                 let (timer, time) = (&mut send_queue.timer, now + delay - limit * 3 / 4);
                 return self.queue.set_timer(timer, time, Event::SendTimer(host));
             }
-            let pending = first.remove();
+            let pending = send_queue.pulls.remove(share, &key).expect("it is first");
             if self.peers[pending.connection.server].is_alive && self.is_open(pending.connection) {
                 self.send_blocks(host, pending);
             }
@@ -217,7 +217,9 @@ impl Simulation<'_> {
             Some(count_payload_bytes(segment, block, served))
         });
         let payload_bytes = byte_counts.sum();
-        self.hosts[host].send_queue.sent_bytes += payload_bytes;
+        let send_queue = &mut self.hosts[host].send_queue;
+        send_queue.sent_bytes += payload_bytes;
+        send_queue.pulls.charge(pending.pull.share, payload_bytes);
         self.statistics.pull_count += 1;
         self.statistics.empty_pull_count += u64::from(payload_bytes == 0);
         if pending

@@ -10,6 +10,7 @@ use cep_layout::{LEAF_BYTES, NodeId, RequestLayout, Selection};
 use cep_messages::liveness::LivenessReply;
 use cep_messages::pull::{BlockRequest, Pull};
 use cep_messages::session::Report;
+use cep_messages::share::Share;
 use rustc_hash::FxHashMap;
 
 use super::messages::{Connection, HANDSHAKE_BYTES, Message, Request, Response};
@@ -23,6 +24,7 @@ pub(super) struct Receiver {
     pub layout: Arc<RequestLayout>,
     pub store: Store,
     pub is_stream: bool,
+    share: Share,
     /// Each connection, and the requests that wait for its handshake.
     connections: FxHashMap<SocketAddr, (Connection, Option<Vec<Request>>)>,
     timer: Option<Duration>,
@@ -33,7 +35,13 @@ pub(super) struct Receiver {
 
 impl Receiver {
     /// Returns a receiver that resumes from `store`.
-    pub fn new(now: Duration, dataset: &Dataset, selection: Arc<Selection>, store: Store) -> Self {
+    pub fn new(
+        now: Duration,
+        dataset: &Dataset,
+        selection: Arc<Selection>,
+        store: Store,
+        share: Share,
+    ) -> Self {
         let layout = Arc::new(dataset.build_layout(selection));
         let mut worker = Worker::new(now, now, layout.clone(), None, 0);
         let addresses = (0..dataset.holdings.len()).map(|i| (NodeId(i as u64), get_address(i)));
@@ -48,6 +56,7 @@ impl Receiver {
             layout,
             store,
             is_stream: false,
+            share,
             connections: FxHashMap::default(),
             timer: None,
             deferred_pulls: Vec::new(),
@@ -103,6 +112,7 @@ impl Receiver {
             version: VERSION,
             source: planned.source,
             rank: planned.rank,
+            share: self.share,
             priority: planned.priority,
             is_optional: false,
             is_referable: false,

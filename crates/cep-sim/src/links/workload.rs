@@ -4,10 +4,14 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use cep_layout::{Extent, Pattern};
+use cep_messages::share::{DEFAULT_WEIGHT, JobName, Owner, Share};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
 use super::HostIndex;
+
+/// The name of the credential of all peers.
+pub(super) const OWNER: &str = "model";
 
 /// Holders, workers and faults, as `bench/testbed/generate.py` writes them.
 #[derive(Clone, Debug, Deserialize)]
@@ -71,9 +75,15 @@ pub struct Node {
     )]
     pub extent: Extent,
     pub rack: Option<String>,
+    #[serde(default)]
+    pub job: JobName,
 }
 
 impl Node {
+    pub fn get_share(&self) -> Share {
+        Share::new(Owner::new(OWNER, DEFAULT_WEIGHT), &self.job)
+    }
+
     /// Returns the time that the node's download link needs for its extent.
     pub fn get_download_s(&self) -> f64 {
         self.extent.byte_count() as f64 / self.download_bytes_per_s.get() as f64

@@ -44,6 +44,7 @@ impl Fixture {
             node: None,
             source: None,
             rank: None,
+            share: Default::default(),
             priority: 0,
             is_optional: false,
             is_referable: false,

@@ -59,6 +59,7 @@ impl Fixture {
             Selection::new([SelectionItem::new(0, Some((0..byte_count).into()))]).unwrap(),
         );
         Registration::Worker(WorkerRegistration {
+            job: Default::default(),
             request: REQUEST,
             version: self.version,
             selection,
@@ -106,6 +107,7 @@ impl Fixture {
             address,
         });
         let stage_registration = Registration::Stage(StageRegistration {
+            share: Default::default(),
             holder,
             stage_id,
             version,

@@ -72,6 +72,10 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Batch job options")]
 pub struct BatchArguments {
+    /// The job of this request. Jobs get equal shares, and the requests of one finish together
+    /// [env: CEP_JOB] [default: the Slurm job array or job]
+    #[arg(long, value_name = "NAME")]
+    job: Option<String>,
     /// Wait until the version is sealed and the cluster answers, instead of failing
     #[arg(long)]
     pub wait_for_version: bool,
@@ -168,7 +172,7 @@ impl Arguments {
 
     /// Returns the network options, after reading the environment.
     pub fn resolve_peer_options(&self) -> Result<PeerOptions> {
-        let mut options = self.peer.resolve_options()?;
+        let mut options = self.peer.resolve_job_options(self.batch.job.clone())?;
         options.no_relay |= self.no_relay;
         options.wait_limits = WaitLimits {
             stall_timeout: self.batch.stall_timeout,
