@@ -160,6 +160,7 @@ pub fn create_worker_registration(request: u64, extent: Extent) -> WorkerRegistr
         version: VERSION,
         selection: Arc::new(Selection::new([SelectionItem::new(0, Some(extent))]).unwrap()),
         address: None,
+        is_delegated: false,
     }
 }
 

@@ -135,6 +135,8 @@ pub struct Download {
     pub max_bytes_per_s: Option<u64>,
     /// The highest recent rate, if the pulls spend nearly all their time outside their sources.
     pub path_bytes_per_s: Option<u64>,
+    /// The receiver that pulls for a delegated request.
+    pub agent_receiver: Option<PeerId>,
 }
 
 /// The value that a cumulative counter had some time before the report.
@@ -193,8 +195,15 @@ pub struct StreamWindow {
     pub open_cells: RangeSet,
     /// The cells that the stream no longer relays, even if it has reported them as held.
     pub expired_cells: RangeSet,
-    /// The distance by which the stream may run ahead of its consumer, in wire bytes.
+    /// The distance by which the stream may run ahead of its consumer, in wire bytes. It is `u64::MAX`
+    /// for the receiver of an agent that needs its cells in no order.
     pub byte_count: u64,
+}
+
+impl StreamWindow {
+    pub fn is_ordered(&self) -> bool {
+        self.byte_count < u64::MAX
+    }
 }
 
 /// The changes since the previous report of this session.

@@ -214,7 +214,12 @@ pub struct InstanceId(pub u64);
 pub enum Subject {
     Request(RequestId),
     Node(NodeId),
-    Stage { holder: PeerId, stage_id: u64 },
+    Stage {
+        holder: PeerId,
+        stage_id: u64,
+    },
+    /// The receiver of an agent with this ID.
+    Agent(u64),
 }
 
 impl fmt::Display for Subject {
@@ -223,6 +228,7 @@ impl fmt::Display for Subject {
             Self::Request(request) => write!(formatter, "request {request}"),
             Self::Node(node) => write!(formatter, "node {node}"),
             Self::Stage { stage_id, .. } => write!(formatter, "stage {stage_id}"),
+            Self::Agent(id) => write!(formatter, "receiver {id:016x} of an agent"),
         }
     }
 }
@@ -234,6 +240,8 @@ pub enum Registration {
     Holder(HolderRegistration),
     /// Needs no log write: it lasts no longer than its holder's incarnation.
     Stage(StageRegistration),
+    /// Needs no log write: each of its tasks has a request of its own.
+    Agent(AgentRegistration),
 }
 
 impl Registration {
@@ -246,6 +254,7 @@ impl Registration {
                 holder: stage.holder,
                 stage_id: stage.stage_id,
             },
+            Self::Agent(agent) => Subject::Agent(agent.id),
         }
     }
 }
@@ -260,6 +269,28 @@ pub struct WorkerRegistration {
     pub address: Option<SocketAddr>,
     /// It is not replicated, so each attachment may name another.
     pub job: JobName,
+    /// Whether an agent pulls for the request. The planner then does not know it.
+    pub is_delegated: bool,
+}
+
+/// A receiver with which an agent pulls for some tasks of its host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AgentRegistration {
+    /// A random number.
+    pub id: u64,
+    pub version: VersionId,
+    pub selection: Arc<Selection>,
+    /// The agent's range server, or `None` if it accepts no inbound connection.
+    pub address: Option<SocketAddr>,
+    /// The job of its oldest task.
+    pub job: JobName,
+}
+
+impl AgentRegistration {
+    /// Returns the ID that every leader gives to the receiver. Like that of a stage, it is no log index.
+    pub fn get_peer(&self) -> PeerId {
+        PeerId(self.id | 1 << 63)
+    }
 }
 
 /// A holder's identity and range server.

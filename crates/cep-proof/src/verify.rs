@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use cep_layout::{Hash, RangeSet};
 
 use crate::block::{Block, ProofError};
+use crate::encode::{TreeSource, compute_hashes};
 use crate::node::{GROUP_LEVEL, Node};
 use crate::row::Row;
 use crate::tree::{Tree, get_leaves};
@@ -84,6 +85,17 @@ impl BlockHashes {
         let (hashes, rest) = bytes.split_at_checked(nodes.len() * blake3::OUT_LEN)?;
         let hashes = hashes.as_chunks().0.to_vec();
         Some((Self { nodes, hashes }, rest))
+    }
+
+    /// Returns the hashes of the block `leaves` from a `source` that has verified those leaves.
+    pub fn compute<S: TreeSource>(
+        tree: &Tree,
+        leaves: &RangeSet,
+        source: &mut S,
+    ) -> Result<Self, S::Error> {
+        let nodes = tree.list_proof_nodes(leaves, GROUP_LEVEL);
+        let hashes = compute_hashes(tree, &nodes, source)?;
+        Ok(Self { nodes, hashes })
     }
 
     /// The encoding that [`decode`](Self::decode) reads.

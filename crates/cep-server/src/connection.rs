@@ -17,7 +17,6 @@ use cep_messages::pull::{
     Pull, ToSource,
 };
 use cep_messages::share::Owner;
-use cep_store::BlockSource;
 use cep_transport::{
     Connection, FrameReader, FrameWriter, Role, answer_ping, count_undelivered_bytes,
 };

@@ -6,7 +6,7 @@ use cep_core::worker::RelayState;
 use cep_layout::VersionId;
 use cep_messages::dispatch::Rank;
 use cep_messages::pull::{BlockOutcome, BlockRequest, Pull};
-use cep_store::worker::WorkerStore;
+use cep_store::BlockStore;
 use futures_util::future::BoxFuture;
 use tokio::sync::Semaphore;
 use tokio::sync::futures::Notified;
@@ -17,7 +17,7 @@ use crate::demand::Demand;
 pub trait RelayOrigin: Send + Sync {
     fn get_version(&self) -> VersionId;
 
-    fn get_store(&self) -> &Arc<WorkerStore>;
+    fn get_store(&self) -> &dyn BlockStore;
 
     /// Returns whether a pull of `blocks` by a child with `rank` must wait for further leaves.
     fn get_relay_state(&self, rank: Rank, blocks: &[BlockRequest]) -> RelayState;

@@ -6,7 +6,6 @@ use cep_core::worker::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 use cep_messages::dispatch::Rank;
 use cep_messages::pull::{Absence, BlockOutcome, Pull};
 use cep_session::run_blocking;
-use cep_store::BlockSource;
 use tokio::time::{Instant, timeout_at};
 
 use super::origin::RelayOrigin;

@@ -3,6 +3,7 @@
 //! Nothing is synced or trusted. The caller verifies the records whenever it has read them, so any
 //! file may be deleted or damaged at any time.
 
+mod blocks;
 mod location;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use cep_messages::cache::{CHUNK_SHIFT, CacheSize, Chunk, Line, get_min_victim_id
 use lru::LruCache;
 use parking_lot::Mutex;
 
+pub use self::blocks::{CachedBlock, encode_block};
 pub use self::location::CacheLocation;
 use crate::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
 use crate::files::ignore_not_found;

@@ -23,4 +23,4 @@ mod fixture;
 
 pub use filesystem::{MountTable, MountWatcher};
 pub use io_error::IoError;
-pub use source::BlockSource;
+pub use source::{BlockSource, BlockStore};

@@ -209,6 +209,7 @@ impl Requester {
             version: self.version.id,
             selection: Arc::new(Selection::new([item])?),
             address: None,
+            is_delegated: false,
         }));
         loop {
             match session.next_event().await {

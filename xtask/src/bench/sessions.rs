@@ -108,6 +108,7 @@ async fn open_sessions(
             version,
             selection: selection.clone(),
             address: None,
+            is_delegated: false,
         };
         let mut session = SchedulerClient::with_endpoint(config, endpoint.clone())
             .open_session(Registration::Worker(registration));

@@ -7,7 +7,8 @@ use cep_layout::{Location, NodeId, PeerId, VersionId};
 use cep_messages::admin::RequestState;
 use cep_messages::log::StoredRegistration;
 use cep_messages::session::{
-    CallError, CloseReason, Registration, Reply, StageRegistration, Subject, WorkerRegistration,
+    AgentRegistration, CallError, CloseReason, Registration, Reply, StageRegistration, Subject,
+    WorkerRegistration,
 };
 use cep_messages::share::{DEFAULT_WEIGHT, Owner, Share};
 
@@ -30,6 +31,7 @@ pub enum Attachment {
     },
     /// A stage has the location of its holder.
     Stage(StageRegistration),
+    Agent(AgentRegistration, Location),
 }
 
 /// An incarnation in the request table.
@@ -61,8 +63,8 @@ impl Attachment {
                 peer,
                 location,
             }),
-            Registration::Stage(_) => Err(CallError::NotFound(
-                "a stage must register with each leader".into(),
+            Registration::Stage(_) | Registration::Agent(_) => Err(CallError::NotFound(
+                "a stage or an agent must register with each leader".into(),
             )),
         }
     }
@@ -113,6 +115,9 @@ impl Leader {
                 Ok(Reply::Acknowledged { peer })
             }
             Attachment::Stage(stage) => self.attach_stage(now, state, session_id, caller, stage),
+            Attachment::Agent(agent, location) => {
+                self.attach_agent(now, state, session_id, caller, agent, location)
+            }
         }
     }
 
@@ -156,19 +161,63 @@ impl Leader {
             kind,
             location,
         );
-        let share = Share::new(Owner::new(caller, DEFAULT_WEIGHT), &worker.job);
+        if !worker.is_delegated {
+            let share = Share::new(Owner::new(caller, DEFAULT_WEIGHT), &worker.job);
+            self.planner.add_worker(
+                now,
+                peer,
+                worker.address,
+                worker.version,
+                worker.selection,
+                share,
+            );
+            self.start_planning(now, session_id, caller);
+        }
+        Ok(Reply::Acknowledged { peer })
+    }
+
+    fn attach_agent(
+        &mut self,
+        now: Duration,
+        state: &ClusterState,
+        session_id: SessionId,
+        caller: &str,
+        agent: AgentRegistration,
+        location: Location,
+    ) -> Result<Reply, CallError> {
+        let (peer, subject) = (agent.get_peer(), Subject::Agent(agent.id));
+        let kind = create_receiver(state, agent.version)?;
+        self.check_peer_unused(peer, subject)?;
+        self.insert_session(now, session_id, subject, peer, kind, location);
+        let share = Share::new(Owner::new(caller, DEFAULT_WEIGHT), &agent.job);
         self.planner.add_worker(
             now,
             peer,
-            worker.address,
-            worker.version,
-            worker.selection,
+            agent.address,
+            agent.version,
+            agent.selection,
             share,
         );
-        self.planner.set_credential(peer, caller);
-        self.planner
-            .set_location(peer, &self.sessions[&session_id].location);
+        self.start_planning(now, session_id, caller);
         Ok(Reply::Acknowledged { peer })
+    }
+
+    /// Completes the attachment of a worker that the planner has just got.
+    fn start_planning(&mut self, now: Duration, session_id: SessionId, caller: &str) {
+        let session = &self.sessions[&session_id];
+        self.planner.set_credential(session.peer, caller);
+        self.planner.set_location(session.peer, &session.location);
+        self.schedule_lost_cells(now, session_id);
+    }
+
+    /// Fails if a session of another subject has `peer`, which is no log index.
+    fn check_peer_unused(&self, peer: PeerId, subject: Subject) -> Result<(), CallError> {
+        match self.by_peer.get(&peer) {
+            Some(other) if self.sessions[other].subject != subject => {
+                Err(CallError::Invalid(format!("the ID of {subject} is in use")))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn attach_stage(
@@ -201,13 +250,7 @@ impl Leader {
         find_node(state, node, holder, caller)?;
         let kind = create_receiver(state, version)?;
         let peer = derive_stage_peer(holder, stage_id);
-        if self.by_peer.get(&peer).is_some_and(|other| {
-            self.sessions[other].subject != Subject::Stage { holder, stage_id }
-        }) {
-            return Err(CallError::Invalid(format!(
-                "the ID of stage {stage_id} of holder {holder} is in use"
-            )));
-        }
+        self.check_peer_unused(peer, Subject::Stage { holder, stage_id })?;
         self.insert_session(
             now,
             session_id,
@@ -218,6 +261,7 @@ impl Leader {
         );
         self.planner
             .add_stager(now, peer, (holder, stage_id), version, selection, share);
+        self.schedule_lost_cells(now, session_id);
         Ok(Reply::Acknowledged { peer })
     }
 
@@ -240,7 +284,6 @@ impl Leader {
             self.worker_session_count += 1;
             self.detached.handle_attachment(request);
         }
-        let is_receiver = matches!(kind, SessionKind::Receiver { .. });
         let session = Session {
             subject,
             peer,
@@ -253,9 +296,6 @@ impl Leader {
         self.sessions.insert(session_id, session);
         self.by_subject.insert(subject, session_id);
         self.by_peer.insert(peer, session_id);
-        if is_receiver {
-            self.schedule_lost_cells(now, session_id);
-        }
     }
 }
 

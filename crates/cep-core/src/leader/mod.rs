@@ -220,7 +220,7 @@ impl Leader {
                 self.detached.handle_detachment(now, request);
             }
             Subject::Node(node) => self.caches.remove_node(node),
-            Subject::Stage { .. } => {}
+            Subject::Stage { .. } | Subject::Agent(_) => {}
         }
     }
 

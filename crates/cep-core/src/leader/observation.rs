@@ -126,10 +126,12 @@ impl Leader {
         if let Some(session) = self.get_session(Subject::Request(request)) {
             let throughput = self.measure_throughput(now, session.peer);
             let is_saturated = |source| self.is_saturated(now, source);
-            let progress = self
-                .planner
-                .get_request_status(session.peer, throughput, is_saturated);
+            let receiver = self.rates.get_receiver(session.peer);
+            let progress = (self.planner).get_request_status(receiver, throughput, is_saturated);
             let mut progress = progress.unwrap_or_default();
+            if receiver != session.peer {
+                (progress.held_bytes, progress.download_bytes_per_s) = (0, throughput.bytes_per_s);
+            }
             if let Some(download) = self.rates.get_download(session.peer) {
                 progress.held_bytes = progress.held_bytes.max(download.held_bytes);
             }

@@ -34,6 +34,7 @@ pub(super) struct DownloadCounters {
     pub held_bytes: u64,
     pub max_bytes_per_s: Option<u64>,
     pub path_bytes_per_s: Option<u64>,
+    agent_receiver: Option<PeerId>,
     received_bytes: CounterHistory,
     reported_at: Duration,
 }
@@ -51,6 +52,7 @@ impl Rates {
                 held_bytes: download.held_bytes,
                 max_bytes_per_s: download.max_bytes_per_s,
                 path_bytes_per_s: download.path_bytes_per_s,
+                agent_receiver: download.agent_receiver,
                 received_bytes,
                 reported_at: now,
             };
@@ -86,6 +88,12 @@ impl Rates {
             }
         }
         self.detached.push_back((now, peer));
+    }
+
+    /// Returns the receiver that pulls for the request `peer`: that of its agent, or itself.
+    pub fn get_receiver(&self, peer: PeerId) -> PeerId {
+        let counters = self.downloads.get(&peer);
+        (counters.and_then(|counters| counters.agent_receiver)).unwrap_or(peer)
     }
 
     pub fn get_download(&self, peer: PeerId) -> Option<&DownloadCounters> {

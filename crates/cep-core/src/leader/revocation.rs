@@ -46,6 +46,6 @@ fn find_revocation(state: &ClusterState, session: &Session) -> Option<CloseReaso
             .get(node)
             .is_none()
             .then_some(CloseReason::Superseded),
-        Subject::Stage { .. } => None,
+        Subject::Stage { .. } | Subject::Agent(_) => None,
     }
 }

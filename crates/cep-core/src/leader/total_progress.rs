@@ -42,7 +42,9 @@ impl Leader {
             if missing_bytes > 0 {
                 can_finish &= !session.has_lost_cells;
                 let throughput = self.measure_throughput(now, session.peer);
-                let sources = self.planner.list_sources(session.peer);
+                let sources = self
+                    .planner
+                    .list_sources(self.rates.get_receiver(session.peer));
                 // A path that limits a request to less than its share of a source is its own.
                 let path_limit = download
                     .path_bytes_per_s

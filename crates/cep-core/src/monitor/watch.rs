@@ -132,9 +132,11 @@ pub struct AvailabilityWatch {
     first_update_at: Option<Duration>,
     /// The running time until which a holder needs no sign of life.
     trusted_until: Duration,
-    /// The unsupported and the `recovered` positions, by the running time since which they have been
-    /// unsupported, in ascending order.
-    unsupported_since: Vec<(Duration, RangeSet)>,
+    /// The unsupported and the `recovered` positions, by the running time of their report, in
+    /// ascending order.
+    report_times: Vec<(Duration, RangeSet)>,
+    /// For how long positions may have been unsupported before the first update.
+    credit: Duration,
     /// The missing positions that any holder lists as blocked or untested.
     blocked: RangeSet,
     /// The positions whose holder has just returned, and when the last of them did. Their clock continues
@@ -191,6 +193,12 @@ impl AvailabilityWatch {
     /// The reader has not waited during a `pause` of its process.
     pub fn skip_pause(&mut self, pause: Duration) {
         self.started_at += pause;
+    }
+
+    /// Another process has been watching. Positions that this watch finds unsupported at its start count
+    /// as such from `credit` before its first update, so a change of the watcher does not delay a report.
+    pub fn add_credit(&mut self, credit: Duration) {
+        self.credit += credit;
     }
 
     pub fn get_verdict(&self) -> &Verdict {
@@ -327,23 +335,28 @@ impl AvailabilityWatch {
         let is_blocked = |reason| matches!(reason, Absence::Blocked | Absence::Untested);
         self.blocked = self.collect_absent(missing, is_blocked);
         let timed = kept.union(&self.recovered);
-        self.unsupported_since.retain_mut(|(_, positions)| {
+        self.report_times.retain_mut(|(_, positions)| {
             *positions = positions.intersect(&timed);
             !positions.is_empty()
         });
         added = added.subtract(&kept);
         self.verdict.unsupported = kept.union(&added);
         self.verdict.is_arriving = is_recent(self.arrived_at, time, SUSPICION_TIMEOUT);
-        (self.unsupported_since).extend((!added.is_empty()).then_some((time, added)));
+        let age = time - self.first_update_at.unwrap_or(time);
+        let delay = match !self.credit.is_zero() && age < 2 * SUSPICION_TIMEOUT {
+            true => REPORT_DELAY.saturating_sub(self.credit + age),
+            false => REPORT_DELAY,
+        };
+        (self.report_times).extend((!added.is_empty()).then_some((time + delay, added)));
     }
 
     fn update_report(&mut self, now: Duration, monitor: &HolderMonitor) {
         let (time, mut reported) = (monitor.time, RangeSet::new());
-        for (since, positions) in &self.unsupported_since {
+        for (report_at, positions) in &self.report_times {
             let positions = positions.subtract(&self.recovered);
-            if time >= *since + REPORT_DELAY && !positions.is_empty() {
+            if time >= *report_at && !positions.is_empty() {
                 reported = reported.union(&positions);
-                self.verdict.report_age = time - (*since + REPORT_DELAY);
+                self.verdict.report_age = time - *report_at;
             }
         }
         (self.verdict.is_lost, self.verdict.cut_off_nodes) = (!reported.is_empty(), Vec::new());

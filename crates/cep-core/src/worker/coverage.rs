@@ -197,6 +197,15 @@ impl Coverage {
         self.in_flight.extend(positions.iter());
     }
 
+    /// Makes `positions` missing again.
+    pub fn restore(&mut self, positions: Range<u64>) {
+        self.missing.insert(positions);
+    }
+
+    pub fn release_positions(&mut self, positions: Range<u64>) {
+        self.in_flight.remove(positions);
+    }
+
     /// Ends the flight of `block`.
     pub fn release(&mut self, block: &ClaimedBlock) {
         for range in block.positions.ranges() {

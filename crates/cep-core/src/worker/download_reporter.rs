@@ -66,6 +66,7 @@ impl DownloadReporter {
             held_bytes,
             received_bytes: self.received_bytes.list_samples(now),
             max_bytes_per_s: limit,
+            agent_receiver: None,
             path_bytes_per_s: is_path_limited.then_some(peak_bytes_per_s),
         }
     }

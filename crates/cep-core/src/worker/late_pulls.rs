@@ -56,7 +56,7 @@ impl Worker {
     /// Returns whether an accepted response has yet to be delivered.
     pub(super) fn is_storing(&self) -> bool {
         let mut pulls = self.pulls.values().chain(self.late_pulls.values());
-        pulls.any(|pull| pull.is_accepted)
+        pulls.any(|pull| pull.is_accepted) || self.accepted_block_count > 0
     }
 
     /// Cancels the late pulls with leaves that have arrived from elsewhere. Their responses would be

@@ -8,7 +8,9 @@
 mod admission;
 mod assignment;
 mod coverage;
+mod delegation;
 mod deliveries;
+mod demand;
 mod direct_pulls;
 mod download_reporter;
 mod late_pulls;
@@ -39,9 +41,14 @@ use admission::ThrottledSources;
 use assignment::{ActiveAssignment, AssignmentKey};
 pub use coverage::ClaimedBlock;
 use coverage::Coverage;
+pub use delegation::AcceptedBlock;
+use delegation::Delegation;
 pub use deliveries::Delivery;
+pub use demand::Demand;
+use demand::DemandState;
 use download_reporter::DownloadReporter;
 use leader_view::LeaderView;
+pub use positions::{PositionSet, Positions, SegmentPositions, clip as clip_positions};
 use pulls::OutstandingPull;
 pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
@@ -93,6 +100,11 @@ pub struct Worker {
     coverage: Coverage,
     /// Set if the request is ordered.
     stream: Option<Stream>,
+    /// Set in an agent.
+    demand: Option<DemandState>,
+    /// Set while an agent pulls for the request, and the number of its blocks that are being stored.
+    delegation: Option<Delegation>,
+    accepted_block_count: usize,
     held_bytes: u64,
     assignments: BTreeMap<AssignmentKey, ActiveAssignment>,
     assignment_count: u64,
@@ -155,6 +167,9 @@ impl Worker {
             watch: AvailabilityWatch::new(layout.version().id, started_at),
             coverage: Coverage::new(layout),
             stream: None,
+            demand: None,
+            delegation: None,
+            accepted_block_count: 0,
             held_bytes: 0,
             assignments: BTreeMap::new(),
             assignment_count: 0,
@@ -236,6 +251,11 @@ impl Worker {
         if !leaves.is_empty() {
             self.coverage.add_missing(segment, leaves);
             self.resolve_consumed();
+            if let Some(delegation) = &mut self.delegation {
+                let positions = self.coverage.positions.absorb_gaps(segment, leaves);
+                delegation.lost =
+                    (delegation.lost).union(&self.coverage.intersect_missing(&positions));
+            }
             self.reporter.request_snapshot();
         }
     }

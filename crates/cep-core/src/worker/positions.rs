@@ -15,10 +15,10 @@ use cep_messages::pull::{Absence, Absences};
 use crate::monitor::{LeafMap, collect_test_blocks};
 
 /// A set of positions with logarithmic updates.
-pub(super) type PositionSet = rangemap::RangeSet<u64>;
+pub type PositionSet = rangemap::RangeSet<u64>;
 
 /// Returns the members of `set` within `range`.
-pub(super) fn clip(set: &PositionSet, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+pub fn clip(set: &PositionSet, range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
     let Range { start, end } = range;
     set.overlapping(start..end)
         .map(move |member| member.start.max(start)..member.end.min(end))
@@ -26,7 +26,7 @@ pub(super) fn clip(set: &PositionSet, range: Range<u64>) -> impl Iterator<Item =
 }
 
 /// The positions of one request.
-pub(super) struct Positions {
+pub struct Positions {
     layout: Arc<RequestLayout>,
     /// The base-2 logarithm of the leaves per cell.
     shift: u32,
@@ -34,7 +34,7 @@ pub(super) struct Positions {
 
 /// The positions of one segment.
 #[derive(Clone, Copy)]
-pub(super) struct SegmentPositions<'a> {
+pub struct SegmentPositions<'a> {
     pub record: &'a SegmentRecord,
     first_position: u64,
     first_leaf: u64,

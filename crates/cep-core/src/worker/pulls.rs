@@ -99,7 +99,7 @@ impl Worker {
                 active_bytes += pull.byte_count;
             }
         }
-        limits.get_free_bytes(active_bytes, deferred_bytes)
+        (limits.get_free_bytes(active_bytes, deferred_bytes)).min(self.count_demanded_bytes())
     }
 
     /// Returns the time that `byte_count` takes at the download limit.

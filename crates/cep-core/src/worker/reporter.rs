@@ -55,6 +55,10 @@ impl Reporter {
         self.needs_snapshot = true;
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.is_attached
+    }
+
     /// Returns whether the current session has had its snapshot.
     pub fn is_synchronized(&self) -> bool {
         self.is_attached && !self.needs_snapshot

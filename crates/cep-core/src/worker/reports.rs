@@ -53,7 +53,7 @@ impl Worker {
                 .assignments
                 .values()
                 .all(|assignment| assignment.message.is_none());
-        self.reporter.get_next(has_changes, is_starved)
+        (self.reporter.get_next(has_changes, is_starved)).filter(|_| self.delegation.is_none())
     }
 
     /// Queues a report if one is due.
@@ -74,7 +74,10 @@ impl Worker {
     pub(super) fn get_download_report_time(&self) -> Option<Duration> {
         let time =
             (self.download_reporter).get_report_time(self.held_bytes, self.coverage.is_complete());
-        time.filter(|_| self.reporter.is_synchronized())
+        time.filter(|_| match self.delegation {
+            Some(_) => self.reporter.is_attached(),
+            None => self.reporter.is_synchronized() && self.demand.is_none(),
+        })
     }
 
     /// Queues the counters for the status if they are due.
@@ -83,12 +86,13 @@ impl Worker {
             .get_download_report_time()
             .is_some_and(|time| time <= now)
         {
-            let download = self.download_reporter.take_report(
+            let mut download = self.download_reporter.take_report(
                 now,
                 self.held_bytes,
                 self.download_limit,
                 self.rate_meter.get_bytes_per_s(),
             );
+            download.agent_receiver = self.delegation.as_ref().and_then(|it| it.receiver);
             self.actions
                 .push_back(Action::Report(WorkerReport::Download(download)));
         }

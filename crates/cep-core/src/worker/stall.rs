@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cep_layout::NodeId;
+use serde::{Deserialize, Serialize};
 
 use super::Worker;
 
@@ -10,7 +11,7 @@ use super::Worker;
 pub const STALL_THRESHOLD: Duration = Duration::from_secs(25);
 
 /// What a stalled request is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StallReason {
     /// Some ranges have no holder that answers and has them.
     NoSource,
@@ -25,7 +26,7 @@ pub enum StallReason {
 }
 
 /// The state of a request that has received nothing for [`STALL_THRESHOLD`] or longer.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stall {
     pub reason: StallReason,
     /// The slow holders, or else the holders of the ranges that the request is waiting for.
@@ -48,6 +49,9 @@ impl Worker {
         if missing.is_empty() || self.is_storing() {
             let (reason, nodes) = (StallReason::SlowOutput, Vec::new());
             return Stall { reason, nodes };
+        }
+        if let Some(delegation) = &self.delegation {
+            return delegation.stall.clone();
         }
         let (reason, positions) = if !unsupported.is_empty() {
             (StallReason::NoSource, unsupported)

@@ -132,6 +132,21 @@ impl Worker {
         cursor..end.max(cursor)
     }
 
+    /// Returns the packed offsets from the cursor to the end of the window, if this is a stream.
+    pub fn get_admitted_offsets(&self) -> Option<Range<u64>> {
+        let stream = self.stream.as_ref()?;
+        Some(stream.cursor..stream.steps.back().map_or(0, |step| step.offsets.end))
+    }
+
+    /// Enlarges the window of a stream.
+    pub fn grow_window(&mut self, window_bytes: u64) {
+        if let Some(stream) = &mut self.stream {
+            stream.window_bytes = stream.window_bytes.max(window_bytes);
+            let (consumed_at, cursor) = (stream.consumed_at, stream.cursor);
+            self.handle_consumption(consumed_at, cursor);
+        }
+    }
+
     /// The consumer has taken the packed bytes before `cursor`.
     pub fn handle_consumption(&mut self, now: Duration, cursor: u64) {
         let Some(stream) = &mut self.stream else {
@@ -195,11 +210,14 @@ impl Worker {
 
     pub(super) fn has_window_moved(&self) -> bool {
         self.stream.as_ref().is_some_and(|stream| stream.has_moved)
+            || self.demand.as_ref().is_some_and(|state| state.has_changed)
     }
 
     /// Returns the window for a report, or none if the request is no stream.
     pub(super) fn take_window(&mut self) -> Option<StreamWindow> {
-        let stream = self.stream.as_mut()?;
+        let Some(stream) = &mut self.stream else {
+            return self.take_demand_window();
+        };
         stream.has_moved = false;
         let (coverage, positions) = (&self.coverage, &self.coverage.positions);
         let select_before = |later: &RangeSet| RangeSet::from(0..u64::MAX).subtract(later);

@@ -72,7 +72,7 @@ impl Worker {
         }
         self.check_admission(now);
         self.cancel_superseded_pulls();
-        if self.coverage.is_complete() {
+        if self.coverage.is_complete() || self.delegation.is_some() {
             return;
         }
         self.check_sources(now);

@@ -4,7 +4,6 @@
 //! the leaves that are asked for, and each of them once. The leader decides who asks it.
 //! Leaves for which the disk has no space stay in memory only.
 
-mod blocks;
 mod disk;
 
 use std::num::NonZeroUsize;
@@ -24,7 +23,7 @@ use cep_peer::internal::{Lane, Pool, list_sources, order_replicas};
 use cep_proof::{Anchors, Tree, get_leaves};
 use cep_server::{CacheOrigin, Demand};
 use cep_session::SchedulerClient;
-use cep_store::cache::CacheStore;
+use cep_store::cache::{CacheStore, CachedBlock, encode_block};
 use futures_util::future::{BoxFuture, join_all};
 use futures_util::{StreamExt, stream};
 use lru::LruCache;
@@ -32,7 +31,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
-use blocks::{CachedBlock, encode_block};
 use disk::CacheDisk;
 
 /// The limit of the fetched bytes that wait for the disk. Further ones stay in memory only.

@@ -19,7 +19,7 @@ use cep_messages::pull::BlockRequest;
 use cep_messages::share::Share;
 use cep_server::RelayOrigin;
 use cep_session::Error;
-use cep_store::worker::WorkerStore;
+use cep_store::BlockStore;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -54,7 +54,7 @@ struct ReceiverState {
 /// The receiving half of a worker or a stage. Call [`Receiver::stop`] to release it.
 pub struct Receiver {
     state: Mutex<ReceiverState>,
-    store: Arc<WorkerStore>,
+    store: Arc<dyn BlockStore>,
     version: VersionId,
     /// The share that pays for its pulls.
     share: Share,
@@ -75,8 +75,8 @@ impl RelayOrigin for Receiver {
         self.version
     }
 
-    fn get_store(&self) -> &Arc<WorkerStore> {
-        &self.store
+    fn get_store(&self) -> &dyn BlockStore {
+        &*self.store
     }
 
     fn get_relay_state(&self, rank: Rank, blocks: &[BlockRequest]) -> RelayState {
@@ -100,7 +100,7 @@ impl Receiver {
     /// Creates a receiver whose connections run on `runtime`, and whose caller has `waited` so far.
     pub fn new(
         layout: Arc<RequestLayout>,
-        store: Arc<WorkerStore>,
+        store: Arc<dyn BlockStore>,
         pool: Pool,
         runtime: Handle,
         download_limit: Option<u64>,

@@ -7,7 +7,6 @@ use cep_core::monitor::SUSPICION_TIMEOUT;
 use cep_core::worker::{Completion, ReportState, StallReason, Worker};
 use cep_layout::{RangeSet, RequestLayout};
 use cep_messages::session::Outcome;
-use cep_server::RelayOrigin;
 use cep_session::{Error, ErrorKind, LEADER_TIMEOUT, SchedulerClient, Stopwatch};
 use cep_store::holder::ProgressClock;
 use cep_store::worker::{StoreError, WorkerStore};
@@ -343,7 +342,8 @@ impl Driver {
                 self.emit(TransferEvent::Acknowledged);
                 // Bytes of direct pulls wait until now: a request that gets no acknowledgement fails.
                 if let Some(sender) = &self.stream_sender {
-                    sender.send_replace(Some(self.attachment.receiver.clone()));
+                    sender
+                        .send_replace(Some((self.attachment.receiver.clone(), self.store.clone())));
                 }
             }
             return;
@@ -499,8 +499,9 @@ impl Driver {
 
     fn start_verification(&mut self) {
         let receiver: Arc<Receiver> = self.attachment.receiver.clone();
+        let store = self.store.clone();
         self.disk_tasks.spawn_blocking(move || {
-            let resumed_bytes = receiver.get_store().verify_next()?.map(|step| {
+            let resumed_bytes = store.verify_next()?.map(|step| {
                 receiver.update(|worker, _| {
                     worker.handle_verified(step.segment, &step.intact, step.requested_bytes);
                     worker.handle_lost(step.segment, &step.damaged);

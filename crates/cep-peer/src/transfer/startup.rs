@@ -144,6 +144,7 @@ pub(super) async fn start(
         selection: layout.selection().clone(),
         address,
         job: request.peer.job.clone(),
+        is_delegated: false,
     });
     let client = client.with_location(request.peer.location.clone());
     let mut attachment = Attachment::new(client, registration, &query, (receiver, events), server);

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cep_core::worker::{MIN_WINDOW_BYTES, Worker};
 use cep_server::RelayOrigin;
 use cep_session::Error;
+use cep_store::worker::WorkerStore;
 use tokio::sync::watch;
 
 use super::ResolvedQuery;
@@ -69,11 +70,13 @@ impl StreamOptions {
     }
 }
 
+type StreamSource = (Arc<Receiver>, Arc<WorkerStore>);
+
 /// Passes the receiver of a stream to its reader. It is dropped when nothing more will arrive.
-pub(super) type StreamSender = watch::Sender<Option<Arc<Receiver>>>;
+pub(super) type StreamSender = watch::Sender<Option<StreamSource>>;
 
 /// Takes the verified bytes of a [`Destination::Stream`](super::Destination::Stream) in order.
-pub struct StreamReader(pub(super) watch::Receiver<Option<Arc<Receiver>>>);
+pub struct StreamReader(pub(super) watch::Receiver<Option<StreamSource>>);
 
 impl StreamReader {
     /// Returns the next bytes. Cancel-safe, and needs no runtime.
@@ -95,7 +98,7 @@ impl StreamReader {
         let receiver = self.0.clone();
         move || {
             let receiver = receiver.borrow().clone();
-            if let Some(receiver) = receiver {
+            if let Some((receiver, _)) = receiver {
                 receiver.update(|worker, _| worker.set_consumer_busy(true));
             }
         }
@@ -104,10 +107,10 @@ impl StreamReader {
     async fn wait_for_block(&mut self, is_consumer_busy: bool) -> Result<Option<Bytes>, Error> {
         loop {
             let has_ended = self.0.has_changed().is_err();
-            let receiver = self.0.borrow_and_update().clone();
+            let (receiver, store) = self.0.borrow_and_update().clone().unzip();
             let delivery = receiver.as_deref().map(Receiver::wait_for_change);
-            if let Some(receiver) = &receiver
-                && let Some(block) = take_block(receiver)?
+            if let (Some(receiver), Some(store)) = (&receiver, &store)
+                && let Some(block) = take_block(receiver, store)?
             {
                 return Ok(Some(block));
             }
@@ -128,14 +131,13 @@ impl StreamReader {
     }
 }
 
-fn take_block(receiver: &Arc<Receiver>) -> Result<Option<Bytes>, Error> {
+fn take_block(receiver: &Arc<Receiver>, store: &WorkerStore) -> Result<Option<Bytes>, Error> {
     let (mut offsets, old_offset) =
         receiver.inspect(|worker| (worker.get_readable_offsets(), worker.get_retained_offset()));
     if offsets.is_empty() {
         return Ok(None);
     }
     offsets.end = offsets.end.min(offsets.start + MAX_BLOCK_BYTES);
-    let store = receiver.get_store();
     let block = store.read_window(offsets.clone());
     let block = block.map_err(|error| Error::failed("read the window of the stream", error))?;
     receiver.update(|worker, now| {

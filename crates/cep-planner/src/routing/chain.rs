@@ -184,7 +184,7 @@ fn add_legs(
 /// demanded ones of a first copy, and otherwise the rarest ones.
 fn select_cells(router: &Router<'_>, region: &Region, choice: &Choice) -> CellMask {
     let cell_count = router.count_cells(router.get_target_bytes(choice.leg.source));
-    if router.request.window.is_some() {
+    if (router.request.window.as_ref()).is_some_and(|window| window.is_ordered()) {
         return cells::take_cells(choice.cells, 0, cell_count);
     }
     let (waiting, copies) = (&region.waiters.counts, &region.relays.counts);

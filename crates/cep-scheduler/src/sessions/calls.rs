@@ -113,6 +113,11 @@ impl Sessions {
                     .await?;
                 return Ok(Attachment::Stage(stage.clone()));
             }
+            Registration::Agent(agent) => {
+                self.check_selection(agent.version, &agent.selection)
+                    .await?;
+                return Ok(Attachment::Agent(agent.clone(), location));
+            }
         };
         match applied {
             Applied::Registered(peer) => Attachment::from_incarnation(peer, registration, location),
@@ -147,10 +152,10 @@ impl Sessions {
     }
 }
 
-/// Every role may be a worker. Only a node may be a holder or a stage.
+/// Every role may be a worker or an agent. Only a node may be a holder or a stage.
 fn authorize_session(identity: &Identity, subject: Subject) -> Result<(), CallError> {
     match (subject, identity.role) {
-        (Subject::Request(_), _) | (_, Role::Node) => Ok(()),
+        (Subject::Request(_) | Subject::Agent(_), _) | (_, Role::Node) => Ok(()),
         (_, role) => Err(CallError::Denied(format!(
             "acting as a holder requires a node credential, but {:?} has role {role}",
             identity.name

@@ -334,7 +334,7 @@ impl SessionTask {
             Reply::Cancelled => return Err(SessionEnd::Cancelled),
             _ => return Err(SessionEnd::Rejected(describe_wrong_reply("registration"))),
         };
-        self.can_reattach = !matches!(self.subject, Subject::Stage { .. });
+        self.can_reattach = matches!(self.subject, Subject::Request(_) | Subject::Node(_));
         self.attached = Some((channel.link.clone(), channel.key));
         let is_new = self
             .incarnation

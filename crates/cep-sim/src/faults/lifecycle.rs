@@ -57,6 +57,7 @@ impl World {
             version: VERSION,
             selection: query.selection.clone(),
             address: job.accepts_connections.then(|| get_address(host)),
+            is_delegated: false,
         };
         self.start_receiver(process, query, Registration::Worker(registration));
         self.hosts[host].store.held = Leaves::new();

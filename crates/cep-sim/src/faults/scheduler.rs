@@ -333,6 +333,9 @@ impl World {
     ) -> Result<Attachment, CallError> {
         let owner = OWNER.to_owned();
         let applied = match &registration {
+            Registration::Agent(agent) => {
+                return Ok(Attachment::Agent(agent.clone(), Default::default()));
+            }
             Registration::Stage(stage) => {
                 return Ok(Attachment::Stage(stage.clone()));
             }

@@ -87,6 +87,7 @@ impl Dataset {
                 version: VERSION,
                 selection: Arc::new(selection),
                 address: Some(get_address(host)),
+                is_delegated: false,
             }))
         };
         let nodes = workload.holders.par_iter().chain(&workload.workers);

@@ -258,6 +258,7 @@ impl Scheduler {
     ) -> Result<Attachment, CallError> {
         let (owner, instance) = (OWNER.to_owned(), InstanceId(session as u64));
         let command = match &registration {
+            Registration::Agent(agent) => return Ok(Attachment::Agent(agent.clone(), location)),
             Registration::Stage(stage) => return Ok(Attachment::Stage(stage.clone())),
             Registration::Holder(holder) => Command::RegisterNode {
                 owner,

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
-use cep_proof::{Anchors, Block, ProofError, Tree, VerifiedBlock, compute_hashes};
+use cep_proof::{
+    Anchors, Block, BlockHashes, MAX_BLOCK_LEAF_COUNT, ProofError, Tree, VerifiedBlock,
+    compute_hashes,
+};
 use parking_lot::RwLockReadGuard;
 
 use super::WorkerStore;
@@ -64,11 +67,53 @@ impl WorkerStore {
     ) -> Result<u64, WriteError> {
         let (segment, block) = self.describe_response(request, served)?;
         let verified = self.verify_block(segment, &block, served, payload)?;
+        self.store_block(segment, served, block.offsets(), verified)
+    }
+
+    /// Like [`Self::write_block`], for the `data` of `leaves` that the agent of this host has verified.
+    /// `hashes` are its [`BlockHashes`]. Nothing is hashed, and only the shape is checked.
+    pub fn write_verified_block(
+        &self,
+        segment: SegmentId,
+        leaves: &RangeSet,
+        data: &[u8],
+        hashes: &[u8],
+    ) -> Result<u64, WriteError> {
+        let segment = self.layout.get_segment(segment);
+        let segment = segment.ok_or(ProofError::LeavesOutsideSegment)?;
+        if leaves.count() > MAX_BLOCK_LEAF_COUNT
+            || !are_leaves_selected(&self.layout, segment.id, leaves)
+        {
+            return Err(ProofError::LeavesNotRequested.into());
+        }
+        let tree = Tree::new(&segment.extent);
+        let offsets = tree.get_offsets(leaves);
+        let (actual_bytes, expected_bytes) = (data.len(), offsets.count() as usize);
+        match BlockHashes::decode(&tree, leaves, hashes) {
+            Some((hashes, [])) if actual_bytes == expected_bytes => {
+                self.store_block(segment, leaves, &offsets, VerifiedBlock { data, hashes })
+            }
+            _ => Err(ProofError::PayloadLength {
+                actual_bytes,
+                expected_bytes,
+            }
+            .into()),
+        }
+    }
+
+    /// Stores the leaves `served`, whose bytes are at `offsets`.
+    fn store_block(
+        &self,
+        segment: &SegmentRecord,
+        served: &RangeSet,
+        offsets: &RangeSet,
+        verified: VerifiedBlock,
+    ) -> Result<u64, WriteError> {
         let Some(bounds) = served.bounds() else {
             return Ok(0);
         };
         let _gate = self.lock_for_writing()?;
-        let pieces = split_pieces(&self.layout, segment, block.offsets());
+        let pieces = split_pieces(&self.layout, segment, offsets);
         let record = Record {
             leaves: served.clone(),
             edge_bytes: self.write_pieces(segment, &pieces, verified.data)?,

@@ -64,6 +64,7 @@ impl Fixture {
             version: self.version,
             selection,
             address: None,
+            is_delegated: false,
         })
     }
 

@@ -8,7 +8,7 @@ use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::{Anchors, Block, BlockHashes, Node, ProofError, Tree, TreeSource};
 
 /// Some leaves of one chunk, with the hashes that prove any subset of them.
-pub(super) struct CachedBlock {
+pub struct CachedBlock {
     pub leaves: RangeSet,
     offsets: RangeSet,
     data: Vec<u8>,
@@ -53,7 +53,7 @@ impl CachedBlock {
 }
 
 /// Returns the outcome and the payload for those leaves of `request` that `blocks` have.
-pub(super) fn encode_block(
+pub fn encode_block(
     segment: &SegmentRecord,
     request: &BlockRequest,
     blocks: &[Arc<CachedBlock>],

@@ -1,0 +1,93 @@
+//! A request whose bytes come from the agent of its host.
+//!
+//! It pulls nothing, watches no holder, and reports only its counters. [`Worker::end_delegation`] makes
+//! it an ordinary request, which goes on with what it has.
+
+use std::time::Duration;
+
+use cep_layout::{PeerId, RangeSet, SegmentId};
+
+use super::leader_view::LeaderView;
+use super::{Stall, StallReason, Worker};
+
+pub(super) struct Delegation {
+    /// What the agent is waiting for, and its receiver.
+    pub stall: Stall,
+    pub receiver: Option<PeerId>,
+    /// The positions that have become missing since the agent was last told.
+    pub lost: RangeSet,
+}
+
+/// The positions of a block from the agent, which are in flight while it is stored.
+pub struct AcceptedBlock(RangeSet);
+
+impl Worker {
+    /// Leaves the pulls to an agent. Must precede every event.
+    pub fn delegate(&mut self) {
+        let (reason, nodes) = (StallReason::Queued, Vec::new());
+        self.delegation = Some(Delegation {
+            stall: Stall { reason, nodes },
+            receiver: None,
+            lost: RangeSet::new(),
+        });
+    }
+
+    /// Makes the request pull by itself. No agent has vouched for its holders during `doubt`, which
+    /// counts toward the report of a range that turns out to have none.
+    pub fn end_delegation(&mut self, now: Duration, doubt: Duration) {
+        if self.delegation.take().is_some() {
+            self.leader = LeaderView::new(now);
+            self.first_ping_at = (!doubt.is_zero()).then_some(now).or(self.first_ping_at);
+            self.watch.add_credit(doubt);
+            self.reporter.set_attached(false);
+        }
+    }
+
+    /// Returns all positions that a new agent must send.
+    pub fn take_needed(&mut self) -> RangeSet {
+        self.take_lost();
+        let missing = self.coverage.get_missing();
+        missing.subtract(&self.coverage.intersect_in_flight(&missing))
+    }
+
+    /// Returns the positions that the agent must send again.
+    pub fn take_lost(&mut self) -> RangeSet {
+        let delegation = self.delegation.as_mut();
+        delegation.map_or_else(RangeSet::new, |it| std::mem::take(&mut it.lost))
+    }
+
+    pub fn handle_agent_status(&mut self, stall: Stall, receiver: Option<PeerId>) {
+        if let Some(delegation) = &mut self.delegation {
+            (delegation.stall, delegation.receiver) = (stall, receiver);
+        }
+    }
+
+    /// Returns a value if the driver may store `leaves` from the agent. It must then pass that to
+    /// [`Worker::handle_agent_block`], or fail.
+    pub fn accept_agent_block(
+        &mut self,
+        segment: SegmentId,
+        leaves: &RangeSet,
+    ) -> Option<AcceptedBlock> {
+        self.delegation.as_ref()?;
+        let positions = self.coverage.positions.absorb_gaps(segment, leaves);
+        self.coverage.reclaim(&positions);
+        self.accepted_block_count += 1;
+        Some(AcceptedBlock(positions))
+    }
+
+    /// The driver has stored `block`, which has `selected_bytes`.
+    pub fn handle_agent_block(&mut self, now: Duration, block: AcceptedBlock, selected_bytes: u64) {
+        self.skip_pause(now);
+        for range in block.0 {
+            self.coverage.release_positions(range.clone());
+            self.coverage.resolve(range);
+        }
+        self.accepted_block_count -= 1;
+        self.held_bytes += selected_bytes;
+        self.download_reporter.record_delivery(now, selected_bytes);
+        self.progress_at = now;
+        self.relay_revision += 1;
+        self.may_pull = true;
+    }
+}
