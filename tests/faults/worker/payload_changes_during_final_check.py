@@ -1,7 +1,8 @@
 """A slow final check of the payload misses a write, counts as a stall, or delays SIGTERM.
 
-Trigger: strace delays each read of the payload, so that hashing it takes twice the stall timeout. Meanwhile, a byte
-that has been hashed changes, or the worker gets SIGTERM. CONTROL=1 only delays the reads.
+Trigger: another program opens the payload for writing, so the worker must hash it again. strace delays each read, so
+that this takes twice the stall timeout. Meanwhile, a byte that has been hashed changes, or the worker gets SIGTERM.
+CONTROL=1 only delays the reads.
 Expected: status 0 with the right bytes after the write; status 4 with all bytes durable after SIGTERM.
 """
 
@@ -23,7 +24,9 @@ def start_slow_check(name):
     prefix = ["strace", "-f", "--seccomp-bpf", "-o", trace, "-P", payload, "--trace=pread64"]
     prefix += ["--inject=pread64:delay_enter=160ms:when=1..64"]
     trace.touch()
-    run = cluster.start_get("ocean@v1", name, expected, "--stall-timeout=5s", prefix=prefix)
+    run = cluster.start_get("ocean@v1", name, expected, "--stall-timeout=5s", "--download-limit=100MB", prefix=prefix)
+    wait_until(payload.exists, "payload")
+    payload.open("r+b").close()
     wait_until(lambda: run.ended_at or read_payload(payload) == expected, "payload")
     read_count = trace.read_text().count("pread64(")
     wait_until(lambda: run.ended_at or trace.read_text().count("pread64(") >= read_count + 8, "final check")

@@ -8,13 +8,11 @@
 //! vouches for nothing if the file is open for writing at the end of that interval.
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
 use std::time::{Duration, SystemTime};
 
 use super::source_file::{Fingerprint, SourceFile};
+use crate::filesystem::has_other_writer;
 
-/// The `fcntl` command that selects the signal for a broken lease. The crate `libc` lacks it.
-const F_SETSIG: libc::c_int = 10;
 /// The longest tick of a clock from which a file system takes timestamps with fractions.
 const CLOCK_TICK: Duration = Duration::from_millis(20);
 /// The resolution of timestamps without fractions: 1 s on Lustre and sshfs, and 2 s on FAT.
@@ -44,23 +42,8 @@ pub(super) fn wait_for_timestamp_intervals(fingerprints: impl Iterator<Item = Fi
 pub(super) fn may_have_running_write(source: &SourceFile) -> bool {
     let is_recent = || !compute_delay(source.fingerprint.change_time, get_unix_time()).is_zero();
     File::open(&source.path).is_ok_and(|file| {
-        has_reliable_timestamps(&file) && has_writer(&file).unwrap_or_else(is_recent)
+        has_reliable_timestamps(&file) && has_other_writer(&file).unwrap_or_else(is_recent)
     })
-}
-
-/// Returns whether any process has `file` open for writing, in which case Linux refuses a read lease.
-/// Returns `None` if leases are not permitted, as for the file of another user.
-#[expect(unsafe_code, reason = "no safe binding has leases")]
-fn has_writer(file: &File) -> Option<bool> {
-    // SAFETY: these commands take no pointer.
-    let control =
-        |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) == 0 };
-    // A process that opens the file meanwhile causes a signal. SIGURG is ignored by default.
-    if control(F_SETSIG, libc::SIGURG) && control(libc::F_SETLEASE, libc::F_RDLCK) {
-        control(libc::F_SETLEASE, libc::F_UNLCK);
-        return Some(false);
-    }
-    (std::io::Error::last_os_error().kind() == std::io::ErrorKind::WouldBlock).then_some(true)
 }
 
 fn get_unix_time() -> Duration {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use cep_layout::{RangeSet, RequestLayout, SegmentId};
 
+use super::final_check::Evidence;
 use super::journal::Location;
 use super::leaf_spans::Spans;
 
@@ -19,6 +20,7 @@ pub(super) struct Entry {
     pub location: Location,
     /// The held leaves, if damaged groups make them fewer than those of the record.
     pub intact_leaves: Option<Arc<RangeSet>>,
+    pub evidence: Evidence,
 }
 
 /// The segment, the length class, the first leaf and the journal offset of an entry.

@@ -1,5 +1,6 @@
 //! Receives and relays blocks.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
@@ -13,9 +14,11 @@ use parking_lot::RwLockReadGuard;
 use super::WorkerStore;
 use super::block_index::Entry;
 use super::error::{StoreError, WriteError};
+use super::final_check::Evidence;
 use super::leaf_spans::Spans;
 use super::record::{Piece, Record, Storage, are_leaves_selected, split_pieces};
 use super::view::View;
+use super::write_checksum::WriteChecksum;
 use crate::BlockSource;
 
 /// The journal of a sparse selection can be 100 times its payload. Its writer waits for the disk from
@@ -114,9 +117,10 @@ impl WorkerStore {
         };
         let _gate = self.lock_for_writing()?;
         let pieces = split_pieces(&self.layout, segment, offsets);
+        let (edge_bytes, evidence) = self.write_pieces(segment, &pieces, verified.data)?;
         let record = Record {
             leaves: served.clone(),
-            edge_bytes: self.write_pieces(segment, &pieces, verified.data)?,
+            edge_bytes,
             hashes: verified.hashes,
             pieces,
         };
@@ -125,6 +129,7 @@ impl WorkerStore {
             bounds,
             location: self.journal.append(&record.encode(segment.id))?,
             intact_leaves: None,
+            evidence,
         };
         self.records.lock().insert(entry.location, Arc::new(record));
         let spans = self.get_spans(segment.id).widen(served);
@@ -185,13 +190,13 @@ impl WorkerStore {
     }
 
     /// Writes the requested pieces of `data` with one call per contiguous packed range, and returns
-    /// the edge bytes.
+    /// the edge bytes and the evidence for the final check.
     pub(super) fn write_pieces(
         &self,
         segment: &SegmentRecord,
         pieces: &[Piece],
         mut data: &[u8],
-    ) -> Result<Vec<u8>, StoreError> {
+    ) -> Result<(Vec<u8>, Evidence), StoreError> {
         let mut edge_bytes = Vec::new();
         let mut writes = Vec::new();
         for piece in pieces {
@@ -202,12 +207,28 @@ impl WorkerStore {
                 Storage::Payload { packed_offset } => writes.push((packed_offset, bytes)),
             }
         }
+        let is_monitored = self.payload.monitor_file(segment.file);
         for batch in writes.chunk_by(|left, right| left.0 + left.1.len() as u64 == right.0) {
-            let slices: Vec<_> = batch.iter().map(|write| write.1).collect();
-            self.payload
-                .write_slices(segment.file, batch[0].0, &slices)?;
+            let (offset, slices) = (
+                batch[0].0,
+                Vec::from_iter(batch.iter().map(|write| write.1)),
+            );
+            if self.is_on_disk() && !is_monitored && batch.len() == writes.len() {
+                let data = match slices[..] {
+                    [data] => Cow::Borrowed(data),
+                    _ => Cow::Owned(slices.concat()),
+                };
+                let checksum = WriteChecksum::new(offset, &data);
+                self.payload.write(segment.file, offset, &data)?;
+                return Ok((edge_bytes, Evidence::Checksum(checksum)));
+            }
+            self.payload.write_slices(segment.file, offset, &slices)?;
         }
-        Ok(edge_bytes)
+        let evidence = match is_monitored {
+            true => Evidence::Monitor,
+            false => Evidence::MerkleTree,
+        };
+        Ok((edge_bytes, evidence))
     }
 
     fn find_entries(

@@ -1,4 +1,6 @@
-//! Hashes a future output before its rename, because another program may have written to it.
+//! Checks a future output before its rename, because another program may have written to it.
+//!
+//! Each block is checked by its [`Evidence`]. If that fails, its Merkle tree finds the damaged groups.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::Ordering;
@@ -11,6 +13,7 @@ use super::block_index::Entry;
 use super::error::StoreError;
 use super::payload::Payload;
 use super::reverify::EntryDamage;
+use super::write_checksum::WriteChecksum;
 use crate::holder::progress::{record_progress, run_steps_in_parallel};
 
 /// The blocks of one parallel step. A small output has too few steps to start a thread.
@@ -18,6 +21,23 @@ const STEP_BLOCK_COUNT: usize = 16;
 /// Timestamps that change during this many passes, which all find the right bytes, do not indicate
 /// writes. A file server or a backup program may be setting them.
 const MAX_PASS_COUNT: usize = 3;
+
+/// The cheapest way to show that the payload still has a block.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Evidence {
+    /// Its file has had a write monitor since before the block was written or read.
+    Monitor,
+    Checksum(WriteChecksum),
+    MerkleTree,
+}
+
+/// Which kinds of [`Evidence`] a pass accepts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum AcceptedEvidence {
+    MerkleTree,
+    Checksum,
+    Any,
+}
 
 /// Returns a hash of the attributes that change when a file is written or replaced.
 pub(super) fn hash_attributes(status: &Stat) -> u64 {
@@ -35,7 +55,7 @@ impl WorkerStore {
         self.is_check_cancelled.store(true, Ordering::Relaxed);
     }
 
-    /// Hashes the complete payload and calls `check_output`. Repeats both if the payload has been
+    /// Checks the complete payload and calls `check_output`. Repeats both if the payload has been
     /// written to meanwhile. Retires damaged groups, and then fails with [`StoreError::Incomplete`].
     pub(super) fn check_payload(
         &self,
@@ -47,17 +67,29 @@ impl WorkerStore {
             fingerprint.ok_or_else(|| StoreError::StateChanged { path: path.clone() })
         };
         let mut fingerprint = read_fingerprint()?;
+        let mut accepted = match self.payload.has_only_own_writes() {
+            true => AcceptedEvidence::Any,
+            false => AcceptedEvidence::Checksum,
+        };
         for _ in 0..MAX_PASS_COUNT {
             let segments = self.layout.segments().iter();
-            self.find_damage(&self.payload, segments, |segment, entry, damage| {
-                self.retire_entry(segment, entry, damage);
-                Ok(())
-            })?;
+            self.find_damage(
+                &self.payload,
+                segments,
+                accepted,
+                |segment, entry, damage| {
+                    self.retire_entry(segment, entry, damage);
+                    Ok(())
+                },
+            )?;
             self.check_complete()?;
             check_output()?;
-            if std::mem::replace(&mut fingerprint, read_fingerprint()?) == fingerprint {
+            if std::mem::replace(&mut fingerprint, read_fingerprint()?) == fingerprint
+                && (accepted != AcceptedEvidence::Any || self.payload.has_only_own_writes())
+            {
                 break;
             }
+            accepted = AcceptedEvidence::Checksum;
         }
         Ok(())
     }
@@ -67,22 +99,33 @@ impl WorkerStore {
         &self,
         payload: &Payload,
         segments: impl Iterator<Item = &'a SegmentRecord>,
+        accepted: AcceptedEvidence,
         handle_damage: impl Fn(&SegmentRecord, &Entry, EntryDamage) -> Result<(), StoreError> + Sync,
     ) -> Result<(), StoreError> {
+        let check_running = || match self.is_check_cancelled.load(Ordering::Relaxed) {
+            true => Err(StoreError::Cancelled),
+            false => self.check_active(),
+        };
+        check_running()?;
         let all_leaves = RangeSet::from(0..u64::MAX);
         let blocks = Vec::from_iter(segments.flat_map(|segment| {
             let mut entries = self.index.lock().find_entries(segment.id, &all_leaves);
+            if accepted == AcceptedEvidence::Any {
+                entries.retain(|entry| !matches!(entry.evidence, Evidence::Monitor));
+            }
             entries.sort_by_key(|entry| entry.bounds.start);
             entries.into_iter().map(move |entry| (segment, entry))
         }));
         let steps = Vec::from_iter(blocks.chunks(STEP_BLOCK_COUNT));
         run_steps_in_parallel(&steps, |&blocks| {
+            let mut buffer = Vec::new();
             for (segment, entry) in blocks {
-                self.check_active()?;
-                if self.is_check_cancelled.load(Ordering::Relaxed) {
-                    return Err(StoreError::Cancelled);
-                }
-                if let Some(mut damage) = self.hash_entry(payload, segment, entry) {
+                check_running()?;
+                let has_checksum = accepted >= AcceptedEvidence::Checksum
+                    && matches!(entry.evidence, Evidence::Checksum(checksum)
+                        if checksum.matches(payload, segment.file, &mut buffer));
+                if !has_checksum && let Some(mut damage) = self.hash_entry(payload, segment, entry)
+                {
                     if let Some(error) = damage.read_error.take() {
                         self.check_read_error(error)?;
                     }

@@ -21,7 +21,7 @@
 //!
 //! **Durability:** [`WorkerStore::sync_request`] fsyncs the request file and all directory entries.
 //! [`WorkerStore::sync`] counts a block once the payload and the journal are fsynced too.
-//! [`WorkerStore::finish`] fsyncs them, hashes `payload`, renames it to `OUTPUT`, and fsyncs both
+//! [`WorkerStore::finish`] fsyncs them, checks `payload`, renames it to `OUTPUT`, and fsyncs both
 //! directories. That rename is the commit point.
 
 mod block_index;
@@ -49,7 +49,9 @@ mod state;
 mod tree_payload;
 mod view;
 mod window;
+mod write_checksum;
 mod write_hints;
+mod write_monitor;
 mod writer_token;
 
 use std::sync::Arc;

@@ -13,7 +13,9 @@ use super::final_check::hash_attributes;
 use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
 use super::write_hints::{prepare_file, write_and_start_writeback};
+use super::write_monitor::{MIN_MONITORED_BYTES, OwnAccess, WriteMonitor};
 use crate::files::{evict_cached_pages, sync_file};
+use crate::filesystem::has_other_writer;
 use crate::io_error::IoContext;
 
 pub(super) struct PackedPayload {
@@ -22,6 +24,7 @@ pub(super) struct PackedPayload {
     path: PathBuf,
     length: u64,
     huge_pages: Option<HugePages>,
+    monitor: Option<WriteMonitor>,
 }
 
 impl PackedPayload {
@@ -31,17 +34,33 @@ impl PackedPayload {
             path,
             length,
             huge_pages: None,
+            monitor: None,
         }
     }
 
     pub fn open_for_update(path: &Path, length: u64) -> Result<Self, StoreError> {
         let file = open_for_update(path)?;
         file.set_len(length).context("resize", path)?;
+        let huge_pages = prepare_file(&file, length);
+        let monitor = (length >= MIN_MONITORED_BYTES)
+            .then(|| WriteMonitor::start(OwnAccess::OneDescriptor))
+            .flatten();
         Ok(Self {
-            huge_pages: prepare_file(&file, length),
+            huge_pages,
+            monitor: monitor.filter(|monitor| monitor.add_file(&file)),
             file,
             path: path.to_owned(),
             length,
+        })
+    }
+
+    pub fn is_monitored(&self) -> bool {
+        self.monitor.is_some()
+    }
+
+    pub fn has_only_own_writes(&self) -> bool {
+        self.monitor.as_ref().is_some_and(|monitor| {
+            has_other_writer(&self.file) == Some(false) && !monitor.has_foreign_event()
         })
     }
 

@@ -11,6 +11,7 @@ use cep_layout::{FileId, FileRecord, RangeSet, SegmentRecord};
 use super::WorkerStore;
 use super::error::StoreError;
 use super::existing_output::Comparison;
+use super::final_check::AcceptedEvidence;
 use super::packed_payload::{PackedPayload, PartialPayload};
 use super::payload::Payload;
 use super::state::{OutputForm, OutputLock, open_for_update, remove_path};
@@ -141,7 +142,8 @@ impl WorkerStore {
     ) -> Result<(), StoreError> {
         let path = &self.get_output()?.paths.payload;
         let build_error = || StoreError::StateChanged { path: path.clone() };
-        self.find_damage(copy, segments, |_, _, _| Err(build_error()))?;
+        let accepted = AcceptedEvidence::MerkleTree;
+        self.find_damage(copy, segments, accepted, |_, _, _| Err(build_error()))?;
         // Bytes that a receiver has rejected since the copy are no longer held, and were skipped.
         if self.index.lock().has_lost_spans() {
             return Err(build_error());

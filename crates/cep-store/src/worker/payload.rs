@@ -49,9 +49,10 @@ impl Payload {
             return PackedPayload::open_for_update(path, length).map(Self::Packed);
         }
         std::fs::create_dir_all(path).context("create", path)?;
-        let payload = Self::open_for_reading(path, request)?;
-        if let Self::Tree(tree) = &payload {
+        let mut payload = Self::open_for_reading(path, request)?;
+        if let Self::Tree(tree) = &mut payload {
             tree.remove_unexpected_entries()?;
+            tree.start_monitor();
         }
         Ok(payload)
     }
@@ -121,6 +122,24 @@ impl Payload {
             Self::Packed(packed) => packed.read(offset, buffer),
             Self::Partial(partial) => partial.read(offset, buffer),
             Self::Tree(tree) => tree.read(file, offset, buffer),
+        }
+    }
+
+    /// Returns whether [`Self::has_only_own_writes`] covers `file` from now on.
+    pub fn monitor_file(&self, file: FileId) -> bool {
+        match self {
+            Self::Memory(_) | Self::Window(_) | Self::Partial(_) => false,
+            Self::Packed(packed) => packed.is_monitored(),
+            Self::Tree(tree) => tree.monitor_file(file),
+        }
+    }
+
+    /// Returns whether it is certain that no other program has written to a monitored file.
+    pub fn has_only_own_writes(&self) -> bool {
+        match self {
+            Self::Memory(_) | Self::Window(_) | Self::Partial(_) => false,
+            Self::Packed(packed) => packed.has_only_own_writes(),
+            Self::Tree(tree) => tree.has_only_own_writes(),
         }
     }
 

@@ -12,6 +12,7 @@ use cep_proof::{Tree, TreeSource};
 use super::WorkerStore;
 use super::block_index::Entry;
 use super::error::StoreError;
+use super::final_check::Evidence;
 use super::journal::Location;
 use super::leaf_spans::Spans;
 use super::payload::Payload;
@@ -156,6 +157,10 @@ impl WorkerStore {
                 continue;
             }
             *pending = pending.subtract(&reported);
+            let evidence = match self.payload.monitor_file(segment.file) {
+                true => Evidence::Monitor,
+                false => Evidence::MerkleTree,
+            };
             let HashedBlock {
                 mut intact_leaves,
                 damage,
@@ -174,6 +179,7 @@ impl WorkerStore {
             let intact_spans = spans.widen(&intact_leaves);
             if let Some(entry) = create_entry(location, &record, intact_leaves) {
                 self.payload.mark_unsynced(segment.file);
+                let entry = Entry { evidence, ..entry };
                 self.index.lock().insert(id, entry, &intact_spans);
             }
             let intact = reported.intersect(&intact_spans);
@@ -341,5 +347,6 @@ fn create_entry(location: Location, record: &Record, intact_leaves: RangeSet) ->
         bounds: intact_leaves.bounds()?,
         location,
         intact_leaves: (intact_leaves != record.leaves).then(|| Arc::new(intact_leaves)),
+        evidence: Evidence::MerkleTree,
     })
 }

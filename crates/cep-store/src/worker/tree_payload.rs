@@ -3,6 +3,8 @@
 //! Files are opened per operation, relative to the root's descriptor. So the store needs few
 //! descriptors and keeps working after the root is renamed. `RequestLayout` has validated the names.
 
+mod monitoring;
+
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::OsStr;
@@ -18,6 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
+use self::monitoring::TreeMonitor;
 use super::error::StoreError;
 use super::final_check::hash_attributes;
 use super::state::{is_file_at, remove_path};
@@ -41,6 +44,7 @@ pub(super) struct TreePayload {
     /// The first failed `close`, which may concern any earlier write to its file. The lock is shared
     /// during each `close`, so that `sync` can wait for one that has taken the error from its fsync.
     close_failure: RwLock<OnceLock<(PathBuf, Errno)>>,
+    monitor: Option<Box<TreeMonitor>>,
 }
 
 /// The result of comparing a directory tree with the request.
@@ -68,6 +72,7 @@ impl TreePayload {
             strip_prefix,
             unsynced_files: Mutex::default(),
             close_failure: RwLock::default(),
+            monitor: None,
         }
     }
 
@@ -84,8 +89,9 @@ impl TreePayload {
 
     pub fn write(&self, file: FileId, packed_offset: u64, data: &[u8]) -> Result<(), StoreError> {
         let offset = packed_offset - self.layout.get_packed_offset(file, 0);
-        self.update_file(file, |file| {
-            write_and_start_writeback(file, offset, &[data])
+        self.update_file(file, |target| {
+            self.check_monitored_inode(file, target);
+            write_and_start_writeback(target, offset, &[data])
         })
     }
 

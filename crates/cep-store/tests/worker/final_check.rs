@@ -1,6 +1,11 @@
 //! No output has bytes that another program has written to the payload.
 
-use cep_store::worker::{OutputForm, StoreError};
+use std::fs::File;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::process::Command;
+
+use cep_store::worker::{OutputForm, StoreError, WorkerStore};
 
 use crate::fixture::*;
 
@@ -18,9 +23,9 @@ fn generate_cases() -> [(Version, Output, &'static str); 2] {
     .map(|(form, name)| (Version::generate(1, &files), Output::new(form), name))
 }
 
-fn read_first_file(output: &Output) -> Vec<u8> {
+fn read_first_file(output: &Output, version: &Version) -> Vec<u8> {
     match output.form {
-        OutputForm::Packed => output.read()[..6_000_000].to_vec(),
+        OutputForm::Packed => output.read()[..version.get_content(0).len()].to_vec(),
         OutputForm::Tree { .. } => std::fs::read(output.path.join("a")).unwrap(),
     }
 }
@@ -36,7 +41,7 @@ fn modified_group_of_a_fast_transfer_is_fetched_again() {
 
         assert!(!output.path.exists());
         assert_eq!(complete(&store, &version), (0, 16_384));
-        assert!(read_first_file(&output) == version.get_content(0));
+        assert!(read_first_file(&output, &version) == version.get_content(0));
     }
 }
 
@@ -56,7 +61,7 @@ fn modified_payload_yields_no_partial_output_until_a_rerun_repairs_it() {
         resume(&store);
         assert_eq!(pull_segment(&store, &version, 0), 16_384);
         assert_eq!(store.finish_partial().unwrap(), 6_000_000);
-        assert!(read_first_file(&output) == version.get_content(0));
+        assert!(read_first_file(&output, &version) == version.get_content(0));
     }
 }
 
@@ -73,4 +78,101 @@ fn cancelled_check_installs_nothing_and_keeps_all_bytes() {
     drop(store);
     let store = output.open(&version.select(None));
     assert_eq!(complete(&store, &version), (200_000, 0));
+}
+
+/// Exceeds the size from which a file has a write monitor.
+const LARGE_FILE_BYTES: u64 = 9 << 20;
+
+/// Calls `test` for each form with a complete store of one large file, and that file's path.
+fn run_with_large_file(test: impl Fn(&Version, &Output, WorkerStore, &Path)) {
+    let segments = (0..LARGE_FILE_BYTES).step_by(1 << 18);
+    let segments = segments.map(|start| (start..start + (1 << 18)).into());
+    let version = Version::generate(1, &[("a", segments.collect())]);
+    let strip_prefix = String::new();
+    for (form, name) in [
+        (OutputForm::Packed, "payload"),
+        (OutputForm::Tree { strip_prefix }, "payload/a"),
+    ] {
+        let output = Output::new(form);
+        let store = output.open(&version.select(None));
+        pull_missing(&store, &version);
+        test(&version, &output, store, &output.get_state_path(name));
+    }
+}
+
+/// Runs `script` in another process, with `path` as `$0`.
+fn run_shell(script: &str, path: &Path) {
+    let status = Command::new("sh").args(["-c", script]).arg(path).status();
+    assert!(status.unwrap().success(), "{script}");
+}
+
+const OVERWRITE: &str = "printf modified | dd of=$0 bs=1 seek=70000 conv=notrunc status=none";
+
+#[test]
+fn each_way_to_change_a_large_file_is_detected() {
+    let linked = format!(
+        "ln $0 $0.link && ({}) && rm $0.link",
+        OVERWRITE.replace("$0", "$0.link")
+    );
+    let truncated = format!("truncate -s -5 $0 && truncate -s {LARGE_FILE_BYTES} $0");
+    for script in [OVERWRITE, &linked, &truncated] {
+        run_with_large_file(|version, output, store, path| {
+            run_shell(script, path);
+
+            assert!(matches!(store.finish(), Err(StoreError::Incomplete { .. })));
+            complete(&store, version);
+            assert!(
+                read_first_file(output, version) == version.get_content(0),
+                "{script}"
+            );
+        });
+    }
+}
+
+#[test]
+fn change_after_the_verification_of_a_resumed_large_file_is_detected() {
+    run_with_large_file(|version, output, store, path| {
+        drop(store);
+        let store = output.open(&version.select(None));
+        assert_eq!(resume(&store), LARGE_FILE_BYTES);
+        run_shell(OVERWRITE, path);
+
+        assert!(matches!(store.finish(), Err(StoreError::Incomplete { .. })));
+    });
+}
+
+/// Like a writable mapping, such a write has no event of another process.
+#[test]
+fn write_through_a_descriptor_that_stays_open_is_detected() {
+    run_with_large_file(|_, _, store, path| {
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"modified", 70_000).unwrap();
+
+        assert!(matches!(store.finish(), Err(StoreError::Incomplete { .. })));
+    });
+}
+
+#[test]
+fn large_file_that_replaces_the_written_one_is_not_delivered() {
+    run_with_large_file(|_, output, store, path| {
+        run_shell(
+            &format!("truncate -s {LARGE_FILE_BYTES} $0.new && mv $0.new $0"),
+            path,
+        );
+
+        assert!(store.finish().is_err());
+        assert!(!output.path.exists());
+    });
+}
+
+#[test]
+fn large_file_opens_without_waiting_for_its_worker() {
+    run_with_large_file(|version, output, store, path| {
+        let mut options = File::options();
+        options.read(true).custom_flags(libc::O_NONBLOCK);
+        drop(options.open(path).unwrap());
+
+        store.finish().unwrap();
+        assert!(read_first_file(output, version) == version.get_content(0));
+    });
 }
