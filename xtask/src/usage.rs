@@ -1,6 +1,8 @@
 //! The CPU time and the memory that a process or a thread has used.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -18,13 +20,30 @@ pub fn read_thread_cpu_time() -> Duration {
 
 /// Returns the user and system time of all threads of `process_id`, in seconds.
 pub fn read_cpu_seconds(process_id: u32) -> anyhow::Result<f64> {
-    let statistics = fs::read_to_string(format!("/proc/{process_id}/stat"))?;
-    let (_, fields) = statistics
-        .rsplit_once(')')
-        .with_context(|| format!("the statistics of process {process_id} have no command"))?;
+    Ok(read_statistics(format!("/proc/{process_id}/stat").as_ref())?.1)
+}
+
+/// Returns the user and system time of the running threads of `process_id` by name, in seconds.
+pub fn read_thread_cpu_seconds(process_id: u32) -> anyhow::Result<BTreeMap<String, f64>> {
+    let mut times = BTreeMap::new();
+    for thread in fs::read_dir(format!("/proc/{process_id}/task"))? {
+        // The thread may have ended.
+        if let Ok((name, seconds)) = read_statistics(&thread?.path().join("stat")) {
+            *times.entry(name).or_default() += seconds;
+        }
+    }
+    Ok(times)
+}
+
+/// Returns the name and the CPU seconds in a `stat` file.
+fn read_statistics(path: &Path) -> anyhow::Result<(String, f64)> {
+    let statistics = fs::read_to_string(path)?;
+    let (name, fields) = (statistics.split_once('('))
+        .and_then(|(_, rest)| rest.rsplit_once(')'))
+        .with_context(|| format!("{} has no command", path.display()))?;
     let user_and_system_ticks = fields.split_whitespace().skip(11).take(2);
     let tick_count: Result<f64, _> = user_and_system_ticks.map(str::parse::<f64>).sum();
-    Ok(tick_count? / TICKS_PER_S)
+    Ok((name.to_owned(), tick_count? / TICKS_PER_S))
 }
 
 /// Returns the largest resident set that `process_id` has had.

@@ -1,7 +1,7 @@
 //! State machines of schedulers and peers, without I/O.
 
 pub mod catalog;
-mod counter_history;
+pub mod counter_history;
 pub mod fair_queue;
 pub mod heartbeats;
 pub mod leader;

@@ -1,6 +1,7 @@
 //! The `bench` subcommands.
 
 mod cluster;
+mod control;
 mod metadata;
 mod overload;
 mod publish;
@@ -29,6 +30,8 @@ pub enum Benchmark {
     Schedule(schedule::Arguments),
     /// Run the catalog and the planner at full size: 120 TB, 400 holders, 6,000 requests.
     Metadata(metadata::Arguments),
+    /// Load the control plane with 128,000 tasks of 200 jobs, which move no payload.
+    Control(control::Arguments),
     /// Measure the throughput with multiples of the workers that saturate a few cores.
     Overload(overload::Arguments),
 }
@@ -40,6 +43,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
         Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
         Benchmark::Requests(arguments) => requests::run_benchmark(&arguments),
         Benchmark::Overload(arguments) => overload::run_benchmark(&arguments),
+        Benchmark::Control(arguments) => control::run_benchmark(&arguments),
         Benchmark::Serve => serve::run_benchmark(),
         Benchmark::Roofline(arguments) => roofline::run_benchmark(&arguments),
         Benchmark::Schedule(arguments) => schedule::run_benchmark(&arguments),

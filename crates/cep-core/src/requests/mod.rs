@@ -23,8 +23,10 @@ use serde::{Deserialize, Serialize};
 use records::Records;
 use retention::Retention;
 
-/// The most records, active or ended.
-pub const MAX_REQUESTS: usize = 100_000;
+/// The most active requests.
+pub const MAX_ACTIVE_REQUESTS: usize = 512_000;
+/// A registration drops the oldest records of ended requests beyond this number.
+pub const MAX_ENDED_REQUESTS: usize = 100_000;
 /// The largest encoded selection of one request.
 pub const MAX_SELECTION_BYTES: u64 = 8 << 20;
 /// The largest sum of the encoded selections of all records. It bounds the leader's memory for
@@ -85,7 +87,7 @@ impl RequestRecord {
 pub struct RequestTable {
     records: Records,
     ended: Retention,
-    /// The latest [`MAX_REQUESTS`] incarnations that a caller has cancelled. They outlive their records,
+    /// The latest [`MAX_ACTIVE_REQUESTS`] incarnations that a caller has cancelled. They outlive their records,
     /// because a worker can be paused for longer.
     cancellations: BTreeSet<(PeerId, RequestId)>,
     /// The sums of `selection_bytes` over all records, and over the active ones.
@@ -257,7 +259,7 @@ impl RequestTable {
             _ if peer.is_some_and(|peer| peer != record.peer) => {}
             RequestState::Active => {
                 self.cancellations.insert((record.peer, request));
-                if self.cancellations.len() > MAX_REQUESTS {
+                if self.cancellations.len() > MAX_ACTIVE_REQUESTS {
                     self.cancellations.pop_first();
                 }
                 self.end(request, RequestState::Cancelled);
@@ -298,9 +300,9 @@ impl RequestTable {
 
     /// Checks that one more active record fits, once every ended record has been dropped.
     fn check_capacity(&self, selection_bytes: u64) -> Result<(), CallError> {
-        if self.records.len() - self.ended.len() >= MAX_REQUESTS {
+        if self.records.len() - self.ended.len() >= MAX_ACTIVE_REQUESTS {
             return Err(CallError::Retry(format!(
-                "the cluster has the maximum of {MAX_REQUESTS} active requests"
+                "the cluster has the maximum of {MAX_ACTIVE_REQUESTS} active requests"
             )));
         }
         if self.active_selection_bytes + selection_bytes > MAX_TOTAL_SELECTION_BYTES {
@@ -313,7 +315,7 @@ impl RequestTable {
 
     /// Drops the oldest ended records until the table is within its limits.
     fn evict_ended(&mut self) {
-        while (self.records.len() > MAX_REQUESTS
+        while (self.ended.len() > MAX_ENDED_REQUESTS
             || self.total_selection_bytes > MAX_TOTAL_SELECTION_BYTES)
             && let Some(request) = self.ended.find_oldest()
         {

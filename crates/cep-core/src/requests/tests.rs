@@ -221,9 +221,9 @@ fn repeated_cancellation_spares_a_rerun() {
 }
 
 #[test]
-fn full_table_evicts_an_ended_request_or_refuses_a_new_one() {
+fn full_table_refuses_a_new_request_and_evicts_the_oldest_ended_one() {
     let mut fixture = StateFixture::new();
-    for request in 0..MAX_REQUESTS as u64 {
+    for request in 0..MAX_ACTIVE_REQUESTS as u64 {
         fixture.register(request, 1).unwrap();
     }
     assert!(matches!(
@@ -233,10 +233,16 @@ fn full_table_evicts_an_ended_request_or_refuses_a_new_one() {
     fixture
         .register(3, 2)
         .expect("an active request can always resume");
-    fixture.cancel(None, 5).unwrap();
+    for request in 0..=MAX_ENDED_REQUESTS as u64 {
+        fixture.cancel(None, request).unwrap();
+    }
     fixture.register(u64::MAX, 1).unwrap();
-    assert_eq!(fixture.get_request_state(5), None);
-    assert_eq!(fixture.state.requests.iter_active().count(), MAX_REQUESTS);
+    assert_eq!(fixture.get_request_state(0), None);
+    assert_eq!(fixture.get_request_state(1), Some(RequestState::Cancelled));
+    assert_eq!(
+        fixture.state.requests.iter_active().count(),
+        MAX_ACTIVE_REQUESTS - MAX_ENDED_REQUESTS
+    );
 }
 
 #[test]

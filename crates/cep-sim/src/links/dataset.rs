@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use cep_core::catalog::{Inventory, SealedVersion};
-use cep_core::state::ClusterState;
 use cep_layout::{
     Extent, FileId, LayoutError, NodeId, RangeSet, RecordCursor, RequestId, RequestLayout,
     Selection, SelectionItem,
@@ -15,7 +14,7 @@ use cep_messages::session::{
 };
 use rayon::prelude::*;
 
-use super::seal::{ROOT, VERSION, seal_version};
+use super::seal::{Log, ROOT, VERSION};
 use super::{HostIndex, Node, Workload, WorkloadError, get_address};
 
 /// The sealed version. Holder `i` of the workload has `NodeId(i)`.
@@ -23,9 +22,7 @@ pub struct Dataset {
     pub version: SealedVersion,
     /// The size of the log entries that sealed the version.
     pub log_bytes: u64,
-    /// The replicated state after those entries, and the index of the last.
-    pub(super) state: ClusterState,
-    pub(super) log_index: u64,
+    pub(super) log: Log,
     /// The segments of each holder.
     pub(super) holdings: Vec<RangeSet>,
     /// The flat offset of each file, and then the end of the dataset.
@@ -45,8 +42,8 @@ impl Dataset {
             })
         });
         let inventories = inventories.collect::<Result<_, LayoutError>>()?;
-        let (state, log_index, log_bytes) = seal_version(inventories)?;
-        let version = state.catalog.require_sealed(VERSION)?.clone();
+        let mut log = Log::default();
+        let version = log.seal_version("ocean@v1".parse()?, inventories)?;
         let mut holdings = vec![RangeSet::new(); workload.holders.len()];
         for segment in 0..version.manifest.segment_count() {
             for node in version.placement.get_holders(segment) {
@@ -55,9 +52,8 @@ impl Dataset {
         }
         Ok(Self {
             version,
-            log_bytes,
-            state,
-            log_index,
+            log_bytes: log.byte_count,
+            log,
             holdings,
             file_starts,
         })

@@ -35,6 +35,7 @@ use rustc_hash::FxHashMap;
 pub use scheduler::{
     ELECTION_TIME, Scheduler, SchedulerOptions, SchedulerUsage, SessionInput, SessionOutput,
 };
+pub use seal::Log;
 use seal::VERSION;
 use statistics::Statistics;
 pub use statistics::Summary;

@@ -14,8 +14,8 @@ use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{CallError, InstanceId, Notice, Registration, Reply, Report};
 use serde::Serialize;
 
-use super::Dataset;
 use super::workload::OWNER;
+use super::{Dataset, Log};
 
 /// The time from the failure of a leader until the peers have found the next one.
 pub const ELECTION_TIME: Duration = Duration::from_secs(1);
@@ -101,10 +101,15 @@ pub struct Scheduler {
 impl Scheduler {
     /// Returns a scheduler without a leader.
     pub fn new(dataset: &Dataset, options: SchedulerOptions) -> Self {
+        Self::with_log(dataset.log.clone(), options)
+    }
+
+    /// Returns a scheduler without a leader that has the versions of `log`.
+    pub fn with_log(log: Log, options: SchedulerOptions) -> Self {
         Self {
             options,
-            state: dataset.state.clone(),
-            log_index: dataset.log_index,
+            state: log.state,
+            log_index: log.last_index,
             term: 0,
             leader: None,
             inbox: Inbox::default(),

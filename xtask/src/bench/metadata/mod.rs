@@ -15,6 +15,7 @@ use cep_sim::links::Dataset;
 use clap::ValueEnum;
 use serde_json::{Value, json};
 use workloads::Variant;
+pub use workloads::run_generator;
 
 use super::schedule::PlannerArguments;
 use crate::usage::{read_peak_rss_bytes, read_thread_cpu_time};

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use cep_layout::{Extent, RangeSet};
 use cep_sim::links::{Fault, FaultAction, Workload};
 use rand::prelude::*;
+use serde::de::DeserializeOwned;
 
 const TESTBED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../bench/testbed");
 /// Prints the header and level sizes, and then a workload whose counts are scaled.
@@ -49,26 +50,9 @@ pub fn generate(variant: Variant, size: f64, seed: u64) -> anyhow::Result<(Workl
     } else {
         "mixed"
     };
-    let output = Command::new("python3")
-        .args([
-            "-B",
-            "-c",
-            GENERATOR,
-            kind,
-            &size.to_string(),
-            &seed.to_string(),
-        ])
-        .current_dir(TESTBED_DIRECTORY)
-        .stderr(Stdio::inherit())
-        .output()
-        .context("cannot run python3")?;
-    ensure!(
-        output.status.success(),
-        "generate.py ended with {}; see bench/testbed/README.md for its requirements",
-        output.status
-    );
+    let arguments = [kind.to_owned(), size.to_string(), seed.to_string()];
     let (header_bytes, level_bytes, mut workload): (u64, u64, Workload) =
-        serde_json::from_slice(&output.stdout)?;
+        run_generator(GENERATOR, &arguments)?;
     add_faults(&mut workload);
     let mut file_starts = vec![0];
     match variant {
@@ -80,6 +64,23 @@ pub fn generate(variant: Variant, size: f64, seed: u64) -> anyhow::Result<(Workl
         Variant::Irregular => make_irregular(&mut workload, IRREGULAR_RANGE_COUNT * size, seed),
     }
     Ok((workload, file_starts))
+}
+
+/// Runs the Python `script` beside the testbed's modules, and parses its output.
+pub fn run_generator<T: DeserializeOwned>(script: &str, arguments: &[String]) -> anyhow::Result<T> {
+    let output = Command::new("python3")
+        .args(["-B", "-c", script])
+        .args(arguments)
+        .current_dir(TESTBED_DIRECTORY)
+        .stderr(Stdio::inherit())
+        .output()
+        .context("cannot run python3")?;
+    ensure!(
+        output.status.success(),
+        "generate.py ended with {}; see bench/testbed/README.md for its requirements",
+        output.status
+    );
+    Ok(serde_json::from_slice(&output.stdout)?)
 }
 
 fn add_faults(workload: &mut Workload) {

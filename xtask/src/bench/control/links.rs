@@ -1,0 +1,108 @@
+//! The machines and their links. Every link carries whole transfers, first come, first served.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use cep_layout::Location;
+use cep_messages::dispatch::UploadLoad;
+
+pub const MACHINE_BYTES_PER_S: f64 = 12.5e9;
+const RACK_MACHINE_COUNT: usize = 40;
+const OVERSUBSCRIPTION: f64 = 2.0;
+/// Nothing connects to these loopback addresses.
+const FIRST_ADDRESS: u32 = 0x7f10_0000;
+
+#[derive(Clone, Default)]
+pub struct Link {
+    pub idle_at: Duration,
+    /// The transmission time of all transfers that it has carried or will carry.
+    pub busy_time: Duration,
+}
+
+impl Link {
+    /// Queues a transfer of `duration_s`, and returns its end.
+    pub fn reserve(&mut self, now: Duration, duration_s: f64) -> Duration {
+        let duration = Duration::from_secs_f64(duration_s);
+        self.busy_time += duration;
+        self.idle_at = self.idle_at.max(now) + duration;
+        self.idle_at
+    }
+
+    /// Returns the counters of a link of a machine.
+    pub fn get_load(&self, now: Duration) -> UploadLoad {
+        let busy_time = self.busy_time - self.idle_at.saturating_sub(now);
+        UploadLoad {
+            sent_bytes: (busy_time.as_secs_f64() * MACHINE_BYTES_PER_S) as u64,
+            busy_ms: busy_time.as_millis() as u64,
+        }
+    }
+}
+
+/// The holders are the first machines. Machines are dealt to the racks in turn.
+pub struct Links {
+    pub uplinks: Vec<Link>,
+    pub downlinks: Vec<Link>,
+    /// The uplink and the downlink of each rack.
+    racks: Vec<[Link; 2]>,
+}
+
+impl Links {
+    pub fn new(machine_count: usize) -> Self {
+        Self {
+            uplinks: vec![Link::default(); machine_count],
+            downlinks: vec![Link::default(); machine_count],
+            racks: vec![Default::default(); machine_count.div_ceil(RACK_MACHINE_COUNT)],
+        }
+    }
+
+    pub fn get_location(&self, machine: usize) -> Location {
+        let label = format!("rack{}", machine % self.racks.len());
+        label.parse().expect("the label is valid")
+    }
+
+    /// Queues `byte_count` bytes between two machines, and returns when they have arrived.
+    pub fn reserve_path(
+        &mut self,
+        now: Duration,
+        (source, receiver): (usize, usize),
+        byte_count: f64,
+    ) -> Duration {
+        if source == receiver {
+            return now;
+        }
+        let duration_s = byte_count / MACHINE_BYTES_PER_S;
+        let mut end = (self.uplinks[source].reserve(now, duration_s))
+            .max(self.downlinks[receiver].reserve(now, duration_s));
+        let racks = [source, receiver].map(|machine| machine % self.racks.len());
+        if racks[0] != racks[1] {
+            let machine_count = self.uplinks.len() as f64 / self.racks.len() as f64;
+            for (direction, rack) in racks.into_iter().enumerate() {
+                let link = &mut self.racks[rack][direction];
+                end = end.max(link.reserve(now, duration_s * OVERSUBSCRIPTION / machine_count));
+            }
+        }
+        end
+    }
+
+    /// Returns the transmission time of the busiest link.
+    pub fn get_max_busy_time(&self) -> Duration {
+        let links = self.uplinks.iter().chain(&self.downlinks);
+        let links = links.chain(self.racks.iter().flatten());
+        links.map(|link| link.busy_time).max().unwrap_or_default()
+    }
+}
+
+/// Returns the address of the process `slot` of `machine`.
+pub fn get_address(machine: usize, slot: usize) -> SocketAddr {
+    let ip = Ipv4Addr::from_bits(FIRST_ADDRESS + machine as u32);
+    (ip, 1 + slot as u16).into()
+}
+
+/// The inverse of [`get_address`].
+pub fn parse_address(address: SocketAddr) -> (usize, usize) {
+    let IpAddr::V4(ip) = address.ip() else {
+        unreachable!("{address} is not an address of the benchmark");
+    };
+    let machine = (ip.to_bits() - FIRST_ADDRESS) as usize;
+    (machine, usize::from(address.port()) - 1)
+}
