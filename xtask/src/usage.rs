@@ -48,10 +48,19 @@ fn read_statistics(path: &Path) -> anyhow::Result<(String, f64)> {
 
 /// Returns the largest resident set that `process_id` has had.
 pub fn read_peak_rss_bytes(process_id: u32) -> anyhow::Result<u64> {
+    read_status_bytes(process_id, "VmHWM:")
+}
+
+/// Returns the current resident set of `process_id`.
+pub fn read_rss_bytes(process_id: u32) -> anyhow::Result<u64> {
+    read_status_bytes(process_id, "VmRSS:")
+}
+
+fn read_status_bytes(process_id: u32, field: &str) -> anyhow::Result<u64> {
     let status = fs::read_to_string(format!("/proc/{process_id}/status"))?;
-    let peak_kib = status
+    let size_kib = status
         .lines()
-        .find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"))
-        .with_context(|| format!("the status of process {process_id} has no VmHWM"))?;
-    Ok(1024 * peak_kib.trim().parse::<u64>()?)
+        .find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"))
+        .with_context(|| format!("the status of process {process_id} has no field {field}"))?;
+    Ok(1024 * size_kib.trim().parse::<u64>()?)
 }

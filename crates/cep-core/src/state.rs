@@ -39,8 +39,12 @@ impl ClusterState {
                         "node {node} is not registered"
                     )));
                 }
+                let generation = self.catalog.get_generation();
                 let reply = self.catalog.apply(log_index, command)?;
-                if matches!(reply, CatalogReply::Removed(_)) {
+                let changes = self.catalog.list_changes_since(generation);
+                if matches!(reply, CatalogReply::Removed(_))
+                    && (changes.iter().flatten()).any(|&id| self.requests.count_active(id) > 0)
+                {
                     self.requests
                         .end_removed(|version| self.catalog.get_sealed(version).is_none());
                 }

@@ -185,7 +185,8 @@ impl RangeSet {
     }
 
     /// Encodes each range as its distance from the previous range and its length.
-    fn encode(&self) -> Vec<u8> {
+    /// Encodes each range as its distance from the previous one and its length.
+    pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::with_capacity(4 * self.0.len());
         let mut previous_end = 0;
         for range in self {
@@ -196,7 +197,8 @@ impl RangeSet {
         output
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, LayoutError> {
+    /// Decodes the result of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, LayoutError> {
         let mut reader = Reader(bytes);
         let mut position = 0u64;
         let mut set = Self::new();

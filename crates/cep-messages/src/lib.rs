@@ -6,6 +6,7 @@ pub mod catalog;
 mod codec;
 pub mod dispatch;
 pub mod epoch;
+pub mod holdings_table;
 pub mod liveness;
 pub mod log;
 pub mod publication;

@@ -19,9 +19,12 @@ pub struct PublishedFiles {
     pub omitted_segments: RangeSet,
 }
 
+/// Consecutive segments in one file.
+pub(crate) type FileRun = (Range<SegmentId>, FileIdentity);
+
 /// One run, as its differences from the previous one. Neighboring files have similar values.
 #[derive(Serialize, Deserialize)]
-struct Entry {
+pub(crate) struct FileEntry {
     first_segment: i32,
     segment_count: u32,
     inode: i64,
@@ -32,26 +35,29 @@ struct Entry {
 
 /// The values of the previous run.
 #[derive(Default)]
-struct Cursor {
+pub(crate) struct FileCursor {
     first_segment: SegmentId,
     inode: u64,
     birth_time: u64,
     filesystem_uuid: Option<u128>,
 }
 
-impl Cursor {
-    fn create_entry(&self, segments: &Range<SegmentId>, file: FileIdentity) -> Entry {
-        Entry {
+impl FileCursor {
+    /// Returns the entry that leads to the given run, and applies it.
+    pub(crate) fn advance_to(&mut self, (segments, file): &FileRun) -> FileEntry {
+        let entry = FileEntry {
             first_segment: segments.start.wrapping_sub(self.first_segment) as i32,
             segment_count: segments.end - segments.start,
             inode: file.inode.wrapping_sub(self.inode) as i64,
             birth_time: (file.birth_time).map(|time| time.wrapping_sub(self.birth_time) as i64),
             filesystem_uuid: Some(file.filesystem_uuid)
                 .filter(|&uuid| uuid != self.filesystem_uuid),
-        }
+        };
+        self.apply_entry(&entry);
+        entry
     }
 
-    fn apply_entry(&mut self, entry: &Entry) -> (Range<SegmentId>, FileIdentity) {
+    pub(crate) fn apply_entry(&mut self, entry: &FileEntry) -> FileRun {
         self.first_segment = self.first_segment.wrapping_add_signed(entry.first_segment);
         self.inode = self.inode.wrapping_add_signed(entry.inode);
         self.birth_time = (self.birth_time).wrapping_add_signed(entry.birth_time.unwrap_or(0));
@@ -69,19 +75,37 @@ impl Cursor {
 impl PublishedFiles {
     /// Iterates over the runs. A segment is in several if the holder has it in several files.
     pub fn iter(&self) -> impl Iterator<Item = (Range<SegmentId>, FileIdentity)> {
-        let (mut cursor, mut remaining) = (Cursor::default(), &self.entries[..]);
+        let (mut cursor, mut remaining) = (FileCursor::default(), &self.entries[..]);
         std::iter::from_fn(move || {
             let entry;
             (entry, remaining) = postcard::take_from_bytes(remaining).ok()?;
             Some(cursor.apply_entry(&entry))
         })
     }
+
+    /// Returns the first run, and the encoding of the others, which is relative to it.
+    pub(crate) fn split_first(&self) -> (Option<FileRun>, &[u8]) {
+        match postcard::take_from_bytes(&self.entries) {
+            Ok((entry, later)) => (Some(FileCursor::default().apply_entry(&entry)), later),
+            Err(_) => (None, &[]),
+        }
+    }
+
+    /// Reverts [`Self::split_first`].
+    pub(crate) fn join(first: Option<FileRun>, later: &[u8]) -> Self {
+        let mut files = Self::default();
+        if let Some(run) = first {
+            encode_into(&FileCursor::default().advance_to(&run), &mut files.entries);
+            files.entries.extend_from_slice(later);
+        }
+        files
+    }
 }
 
 /// The items should be in ascending order of their segments.
 impl FromIterator<(SegmentId, FileIdentity)> for PublishedFiles {
     fn from_iter<T: IntoIterator<Item = (SegmentId, FileIdentity)>>(items: T) -> Self {
-        let (mut files, mut cursor) = (Self::default(), Cursor::default());
+        let (mut files, mut cursor) = (Self::default(), FileCursor::default());
         let mut items = items.into_iter().peekable();
         while let Some((first, file)) = items.next() {
             let mut segments = first..first + 1;
@@ -89,9 +113,7 @@ impl FromIterator<(SegmentId, FileIdentity)> for PublishedFiles {
                 segments.end += 1;
             }
             if files.entries.len() < MAX_PUBLISHED_FILE_BYTES {
-                let entry = cursor.create_entry(&segments, file);
-                encode_into(&entry, &mut files.entries);
-                cursor.apply_entry(&entry);
+                encode_into(&cursor.advance_to(&(segments, file)), &mut files.entries);
             } else {
                 (files.omitted_segments).insert(segments.start.into()..segments.end.into());
             }

@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminCall, AdminReply};
 use crate::cache::{CacheCommand, CacheReport};
 use crate::catalog::{CatalogCall, CatalogReply};
-use crate::dispatch::{Holdings, StageCommand, UploadLoad, WorkerCommand, WorkerReport};
+use crate::dispatch::{StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::epoch::Epoch;
+use crate::holdings_table::HoldingsTable;
 use crate::liveness::{ForwardedList, LivenessQuery, LivenessReply, NodeHeartbeat};
 use crate::revocation::Revocations;
 use crate::share::{JobName, Share};
@@ -341,8 +342,8 @@ pub enum Report {
 /// From a holder to the leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HolderReport {
-    /// Sent for each version after every acknowledgement, and when it changes.
-    Holdings(Holdings),
+    /// Has all versions after every acknowledgement, and then those that change.
+    Holdings(HoldingsTable),
     UploadLoad(UploadLoad),
     Cache(CacheReport),
 }

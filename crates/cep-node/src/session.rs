@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_messages::dispatch::UploadLoad;
+use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::session::{HolderRegistration, HolderReport, Registration, Report};
 use cep_server::RangeServer;
 use cep_session::{Error, SchedulerClient, Session, SessionEnd, SessionEvent};
@@ -17,6 +18,8 @@ use crate::stage::Stages;
 
 /// The interval at which changes of the load and of the holdings are reported.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// The size of one report of holdings, unless a single version needs more.
+const MAX_TABLE_BYTES: usize = 1 << 20;
 
 /// The parts of a node that its session reports on and commands.
 pub(super) struct Holder {
@@ -74,13 +77,14 @@ impl Holder {
                 }
                 Some(SessionEvent::Worker(_)) | None => {}
             }
-            for holdings in self.store.take_announcements() {
+            let announcements = self.store.take_announcements();
+            for holdings in &announcements {
                 tasks.retry_incomplete_record(holdings.version);
-                if attachment.is_some() {
-                    session.send(Report::Holder(HolderReport::Holdings(holdings)));
-                }
             }
             if let Some((_, reported_load)) = &mut attachment {
+                for table in HoldingsTable::from_iter(announcements).split(MAX_TABLE_BYTES) {
+                    session.send(Report::Holder(HolderReport::Holdings(table)));
+                }
                 self.report_changes(&session, reported_load);
             }
         }

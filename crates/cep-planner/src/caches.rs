@@ -22,7 +22,10 @@ impl Caches {
 
     pub fn remove(&mut self, key: PeerKey) {
         if let Some((_, version)) = self.caches.remove(&key) {
-            self.counts.entry(version).and_modify(|count| *count -= 1);
+            match self.count_caches(version) - 1 {
+                0 => self.counts.remove(&version),
+                count => self.counts.insert(version, count),
+            };
         }
     }
 

@@ -10,6 +10,7 @@ mod roofline;
 mod schedule;
 mod serve;
 mod sessions;
+mod versions;
 
 use clap::Subcommand;
 
@@ -18,6 +19,8 @@ use clap::Subcommand;
 pub enum Benchmark {
     /// Time publication and seal on a local cluster.
     Publish(publish::Arguments),
+    /// Measure what thousands of versions cost a new leader.
+    Versions(versions::Arguments),
     /// Measure a holder's CPU cost of reading blocks and building proofs.
     Serve,
     /// Time the attachment of thousands of sessions, and their move to a new leader.
@@ -40,6 +43,7 @@ pub enum Benchmark {
 pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
+        Benchmark::Versions(arguments) => versions::run_benchmark(&arguments),
         Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
         Benchmark::Requests(arguments) => requests::run_benchmark(&arguments),
         Benchmark::Overload(arguments) => overload::run_benchmark(&arguments),

@@ -6,6 +6,7 @@
 
 mod assembly;
 mod batches;
+mod changes;
 mod format_1;
 mod format_2;
 mod format_3;
@@ -33,6 +34,7 @@ use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 pub use assembly::{Assembly, Inventory};
+use changes::RecentChanges;
 pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
 pub(crate) use format_3::CatalogV3;
@@ -70,6 +72,8 @@ pub struct Catalog {
     drains: BTreeMap<NodeId, DrainId>,
     removals: BTreeMap<VersionId, Removal>,
     seals: SealTable,
+    #[serde(skip)]
+    changes: RecentChanges,
 }
 
 impl Catalog {
@@ -224,11 +228,6 @@ impl Catalog {
             }
         }
         Ok(CatalogReply::Done)
-    }
-
-    /// Returns a number that changes whenever a version is sealed, removed or given a replica.
-    pub fn get_generation(&self) -> u64 {
-        self.generation
     }
 
     /// Returns the ID of the open or sealed version `name`.
@@ -443,7 +442,7 @@ impl Catalog {
                 placement,
             },
         );
-        self.generation += 1;
+        self.record_change(version);
         Ok(info)
     }
 
@@ -456,7 +455,7 @@ impl Catalog {
         let mut sealed = self.require_sealed(version)?.clone();
         sealed.placement = Arc::new(sealed.placement.add_holder(node, segments));
         self.sealed.insert(version, sealed);
-        self.generation += 1;
+        self.record_change(version);
         Ok(())
     }
 
@@ -471,7 +470,8 @@ impl Catalog {
         }
         let version = self.find_version(name)?;
         let pinned = self.sum_pinned(version);
-        self.pinned.retain(|&(other, _), _| other != version);
+        let copies = (version, NodeId(0))..=(version, NodeId(u64::MAX));
+        self.pinned.extract_if(copies, |_, _| true).for_each(drop);
         self.ids.remove(name);
         self.open.remove(&version);
         self.seals.close_version(version);
@@ -488,7 +488,7 @@ impl Catalog {
             self.recent_removals.pop_front();
         }
         self.recent_removals.push_back(nonce);
-        self.generation += 1;
+        self.record_change(version);
         Ok(pinned)
     }
 }

@@ -1,6 +1,5 @@
 //! Attaching a session. It reads the replicated state and never writes it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_layout::{Location, NodeId, PeerId, VersionId};
@@ -98,7 +97,7 @@ impl Leader {
                 let holder = HolderSession {
                     node,
                     name: record.name.clone(),
-                    holdings: BTreeMap::new(),
+                    holdings: Default::default(),
                 };
                 self.insert_session(
                     now,
@@ -283,6 +282,9 @@ impl Leader {
         if let Subject::Request(request) = subject {
             self.worker_session_count += 1;
             self.detached.handle_attachment(request);
+        }
+        if let SessionKind::Receiver { version, .. } = kind {
+            self.acquire_version(now, version);
         }
         let session = Session {
             subject,

@@ -140,8 +140,13 @@ impl Caches {
     }
 
     pub fn remove_version(&mut self, id: VersionId) {
-        let lines = self.routes.keys().filter(|line| line.version == id);
-        for line in Vec::from_iter(lines.copied()) {
+        let first_line = Line {
+            version: id,
+            segment: 0,
+            index: 0,
+        };
+        let lines = self.routes.range(first_line..).map(|(&line, _)| line);
+        for line in Vec::from_iter(lines.take_while(|line| line.version == id)) {
             self.remove_route(line);
         }
         self.versions.remove(&id);
@@ -304,6 +309,13 @@ impl Caches {
             .get(&id)
             .and_then(|node| node.cells.get(&version));
         Some((id, version, cells.cloned().unwrap_or_default()))
+    }
+
+    /// Makes [`Self::poll_cells`] return all offered cells of `version` again.
+    pub fn repeat_cells(&mut self, version: VersionId) {
+        let nodes = self.nodes.iter();
+        let caches = nodes.filter(|(_, node)| node.cells.contains_key(&version));
+        (self.changed_cells).extend(caches.map(|(&id, _)| (id, version)));
     }
 
     /// Returns the idle nodes that have a cache in ascending order, unless they are too few.

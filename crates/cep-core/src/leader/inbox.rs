@@ -4,13 +4,13 @@
 //! time reads fewer and larger reports. Input that adds or removes a source is *urgent*: it
 //! overtakes the rest, so that no plan is made with an outdated set of sources.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use cep_layout::VersionId;
 use cep_messages::dispatch::{
-    Download, Holdings, Progress, Snapshot, UnreachableNodes, UploadLoad, WorkerReport,
+    Download, Progress, Snapshot, UnreachableNodes, UploadLoad, WorkerReport,
 };
+use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::session::{HolderReport, Report};
 use rustc_hash::FxHashMap;
 
@@ -73,7 +73,7 @@ struct MergedReports {
     unreachable: Option<UnreachableNodes>,
     late_sources: Option<Vec<SocketAddr>>,
     download: Option<Download>,
-    holdings: BTreeMap<VersionId, Holdings>,
+    holdings: Option<HoldingsTable>,
     upload_load: Option<UploadLoad>,
     cache: MergedCacheReports,
 }
@@ -187,9 +187,10 @@ impl<A> Mailbox<A> {
                 reports.late_sources = Some(addresses);
             }
             Report::Worker(WorkerReport::Download(download)) => reports.download = Some(download),
-            Report::Holder(HolderReport::Holdings(holdings)) => {
-                reports.holdings.insert(holdings.version, holdings);
-            }
+            Report::Holder(HolderReport::Holdings(holdings)) => match &mut reports.holdings {
+                Some(earlier) => earlier.merge(holdings, |_| false),
+                None => reports.holdings = Some(holdings),
+            },
             Report::Holder(HolderReport::UploadLoad(load)) => reports.upload_load = Some(load),
             Report::Holder(HolderReport::Cache(report)) => reports.cache.add_report(report),
         }
@@ -204,7 +205,7 @@ impl<A> Mailbox<A> {
             .chain(reports.late_sources.map(WorkerReport::LateAnswers))
             .chain(reports.unreachable.map(WorkerReport::Unreachable))
             .chain(reports.download.map(WorkerReport::Download));
-        let holder_reports = (reports.holdings.into_values().map(HolderReport::Holdings))
+        let holder_reports = (reports.holdings.into_iter().map(HolderReport::Holdings))
             .chain(reports.upload_load.map(HolderReport::UploadLoad))
             .chain(reports.cache.into_reports().map(HolderReport::Cache));
         let reports = (worker_reports.map(Report::Worker))
@@ -231,7 +232,8 @@ fn merge_progress(merged: &mut Option<Progress>, mut later: Progress) {
 
 #[cfg(test)]
 mod tests {
-    use cep_messages::dispatch::{AssignmentId, AssignmentResult};
+    use cep_layout::VersionId;
+    use cep_messages::dispatch::{AssignmentId, AssignmentResult, Holdings};
 
     use super::*;
 
@@ -258,11 +260,11 @@ mod tests {
         })))
     }
 
-    fn create_holdings(version: u64, segment_count: u64) -> Input<()> {
-        Input::Report(Report::Holder(HolderReport::Holdings(Holdings::new(
-            VersionId(version),
-            (0..segment_count).into(),
-        ))))
+    /// Each entry has a version and its segment count.
+    fn create_holdings(entries: &[(u64, u64)]) -> Input<()> {
+        let create_row = |&(version, count)| Holdings::new(VersionId(version), (0..count).into());
+        let table = entries.iter().map(create_row).collect();
+        Input::Report(Report::Holder(HolderReport::Holdings(table)))
     }
 
     fn create_attachment(is_holder: bool) -> Input<()> {
@@ -318,15 +320,14 @@ mod tests {
                 (1, create_attachment(false)),
                 (2, create_progress(0..1)),
                 (3, create_attachment(true)),
-                (4, create_holdings(1, 1)),
-                (4, create_holdings(2, 1)),
-                (4, create_holdings(1, 2)),
+                (4, create_holdings(&[(1, 1)])),
+                (4, create_holdings(&[(2, 1)])),
+                (4, create_holdings(&[(1, 2)])),
                 (2, Input::LeaseExpiry),
             ],
             &[
                 (3, create_attachment(true)),
-                (4, create_holdings(1, 2)),
-                (4, create_holdings(2, 1)),
+                (4, create_holdings(&[(1, 2), (2, 1)])),
                 (2, create_progress(0..1)),
                 (2, Input::LeaseExpiry),
                 (1, create_attachment(false)),

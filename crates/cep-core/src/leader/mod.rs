@@ -23,9 +23,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{Location, NodeId, PeerId, Placement, VersionId};
+use cep_layout::{Location, NodeId, PeerId, VersionId};
 use cep_messages::cache::derive_cache_peer;
-use cep_messages::dispatch::{Holdings, WorkerReport};
+use cep_messages::dispatch::WorkerReport;
+use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::log::RequestCommand;
 use cep_messages::session::{CloseReason, HolderReport, Notice, Report, Subject};
 use cep_planner::Planner;
@@ -40,6 +41,7 @@ pub use inbox::{Inbox, Input};
 pub use observation::{HolderObservation, Observation};
 use rates::Rates;
 pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
+use versions::Versions;
 
 use crate::state::ClusterState;
 
@@ -85,7 +87,7 @@ enum SessionKind {
 struct HolderSession {
     node: NodeId,
     name: String,
-    holdings: BTreeMap<VersionId, Arc<Holdings>>,
+    holdings: Arc<HoldingsTable>,
 }
 
 /// The leader of one term. It must not be created twice for a term, or assignment IDs would repeat.
@@ -101,10 +103,8 @@ pub struct Leader {
     started_at: Duration,
     last_step: Duration,
     detached: DetachedRequests,
-    /// The versions that the planner has. Every receiver's session refers to one.
-    versions: BTreeMap<VersionId, Arc<Placement>>,
+    versions: Versions,
     /// The counters of the replicated state at the last synchronization.
-    catalog_generation: Option<u64>,
     request_revocation_count: u64,
     node_removal_count: u64,
     worker_session_count: u64,
@@ -131,8 +131,7 @@ impl Leader {
             started_at: now,
             last_step: now,
             detached: DetachedRequests::new(now),
-            versions: BTreeMap::new(),
-            catalog_generation: None,
+            versions: Versions::default(),
             request_revocation_count: 0,
             node_removal_count: 0,
             worker_session_count: 0,
@@ -143,15 +142,12 @@ impl Leader {
 
     /// Catches up with the replicated state. It is cheap if nothing relevant has changed.
     pub fn synchronize(&mut self, now: Duration, state: &ClusterState) {
-        if self.catalog_generation.is_none() {
+        if !self.versions.is_synchronized() {
             for (node, record) in state.nodes.iter() {
                 self.planner.expect_node(now, node, record.address);
             }
         }
-        let generation = state.catalog.get_generation();
-        if self.catalog_generation.replace(generation) != Some(generation) {
-            self.synchronize_versions(now, state);
-        }
+        self.synchronize_versions(now, &state.catalog);
         self.close_revoked_sessions(now, state);
         let is_attached = |request| self.by_subject.contains_key(&Subject::Request(request));
         if let Some(command) = self.detached.sweep(now, &state.requests, is_attached) {
@@ -188,11 +184,8 @@ impl Leader {
             (Report::ChecksumFailures(count), SessionKind::Receiver { .. }) => {
                 self.checksum_failure_count = self.checksum_failure_count.saturating_add(count);
             }
-            (Report::Holder(HolderReport::Holdings(holdings)), SessionKind::Holder(holder))
-                if self.versions.contains_key(&holdings.version) =>
-            {
-                self.planner.handle_holdings(now, session.peer, &holdings);
-                holder.holdings.insert(holdings.version, Arc::new(holdings));
+            (Report::Holder(HolderReport::Holdings(holdings)), SessionKind::Holder(_)) => {
+                self.handle_holdings(now, session_id, holdings);
             }
             (Report::Holder(HolderReport::UploadLoad(load)), SessionKind::Holder(_)) => {
                 self.planner.handle_upload_load(now, session.peer, load);
@@ -213,6 +206,9 @@ impl Leader {
         self.by_subject.remove(&session.subject);
         self.by_peer.remove(&session.peer);
         self.planner.remove_peer(now, session.peer);
+        if let SessionKind::Receiver { version, .. } = session.kind {
+            self.release_version(now, version);
+        }
         (self.rates).handle_detachment(now, session.peer, |peer| self.by_peer.contains_key(&peer));
         match session.subject {
             Subject::Request(request) => {
@@ -244,6 +240,7 @@ impl Leader {
         self.last_step = now;
         let has_due_timers = self.send_lost_cells(now);
         self.run_cache_step(now);
+        self.unload_idle_versions(now);
         let has_planner_work = self.planner.run_step(now);
         self.collect_planner_outputs();
         has_due_timers || has_planner_work
@@ -278,16 +275,21 @@ impl Leader {
         let planner = &self.planner;
         self.caches
             .run_step(now, |version, cells| planner.has_waiters(version, cells));
-        while let Some((node, version, cells)) = self.caches.poll_cells() {
-            if let Some(holder) = self.get_session(Subject::Node(node)) {
-                let peers = (holder.peer, derive_cache_peer(holder.peer, version));
-                self.planner.set_cached_cells(now, peers, version, cells);
-            }
-        }
+        self.offer_cached_cells(now);
         while let Some((node, command)) = self.caches.poll_command() {
             if let Some(&session_id) = self.by_subject.get(&Subject::Node(node)) {
                 self.outputs
                     .push_back(Output::Notice(session_id, Notice::Cache(command)));
+            }
+        }
+    }
+
+    /// The planner ignores the cells of the versions that it does not have.
+    fn offer_cached_cells(&mut self, now: Duration) {
+        while let Some((node, version, cells)) = self.caches.poll_cells() {
+            if let Some(holder) = self.get_session(Subject::Node(node)) {
+                let peers = (holder.peer, derive_cache_peer(holder.peer, version));
+                self.planner.set_cached_cells(now, peers, version, cells);
             }
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cep_layout::{Location, NodeId, PeerId, RequestId, VersionId};
 use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress, TotalProgress};
 use cep_messages::cache::CacheSize;
-use cep_messages::dispatch::Holdings;
+use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::session::Subject;
 use cep_planner::Throughput;
 
@@ -35,7 +35,7 @@ pub struct Observation {
 pub struct HolderObservation {
     pub load: Option<NodeLoad>,
     pub cache: Option<CacheSize>,
-    pub holdings: BTreeMap<VersionId, Arc<Holdings>>,
+    pub holdings: Arc<HoldingsTable>,
 }
 
 impl Leader {

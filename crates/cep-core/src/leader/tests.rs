@@ -1,5 +1,7 @@
 //! Sessions and abandonment under one leader.
 
+mod versions;
+
 use cep_layout::{Extent, Location, RangeSet, RequestId};
 use cep_messages::admin::{Bottleneck, RequestState};
 use cep_messages::dispatch::{Snapshot, WorkerCommand};
@@ -44,7 +46,7 @@ impl Scenario {
             scenario
                 .attach(SessionId(node), OWNER, Subject::Node(NodeId(node)), peer)
                 .unwrap();
-            scenario.report_holder(node, HolderReport::Holdings(create_holdings(node)));
+            scenario.report_holder(node, HolderReport::Holdings(create_holdings(node).into()));
         }
         scenario.attach_worker(WORKER).unwrap();
         scenario
@@ -200,7 +202,7 @@ fn disconnect_revokes_assignments_and_keeps_the_checksum_failures() {
     for node in [1, 2] {
         let leader = &mut scenario.leader;
         leader.handle_disconnect(scenario.now, SessionId(node));
-        scenario.report_holder(node, HolderReport::Holdings(create_holdings(node)));
+        scenario.report_holder(node, HolderReport::Holdings(create_holdings(node).into()));
     }
     assert!(scenario.leader.has_orphans());
     scenario.run_for(STEP);
@@ -290,7 +292,7 @@ fn attachment_requires_the_owner_and_the_current_incarnation() {
 #[test]
 fn worker_cannot_announce_holdings() {
     let mut scenario = Scenario::new();
-    scenario.report_holder(WORKER.0, HolderReport::Holdings(create_holdings(1)));
+    scenario.report_holder(WORKER.0, HolderReport::Holdings(create_holdings(1).into()));
     assert_eq!(scenario.list_live_holders(), [NodeId(1), NodeId(2)]);
 }
 

@@ -316,7 +316,7 @@ fn nothing_keeps_the_selection_of_a_disconnected_worker() {
         (
             SessionId(1),
             holder,
-            Report::Holder(HolderReport::Holdings(create_holdings(1))),
+            Report::Holder(HolderReport::Holdings(create_holdings(1).into())),
         ),
         (
             SessionId(7),

@@ -147,7 +147,7 @@ impl OverviewDraft {
             node.cache = holder.and_then(|holder| holder.cache);
             let all_holdings = holder
                 .into_iter()
-                .flat_map(|holder| holder.holdings.values());
+                .flat_map(|holder| holder.holdings.iter_faulty());
             for holdings in all_holdings.filter(|holdings| sealed_ids.contains(&holdings.version)) {
                 node.damaged_bytes = node.damaged_bytes.saturating_add(holdings.damaged_bytes);
             }
@@ -204,10 +204,10 @@ fn list_placed_holdings(
             .holders
             .get(&node)?
             .holdings
-            .get(&sealed.info.id)?;
+            .get(sealed.info.id)?;
         let holdings = Holdings {
             segments: announced.segments.intersect(&placed),
-            ..Holdings::clone(announced)
+            ..announced
         };
         Some((node, holdings))
     };
@@ -222,7 +222,7 @@ fn iter_unannounced(
 ) -> impl Iterator<Item = NodeId> {
     sealed.placement.list_holders().into_iter().filter(|node| {
         let holder = observation.holders.get(node);
-        holder.is_none_or(|holder| !holder.holdings.contains_key(&sealed.info.id))
+        holder.is_none_or(|holder| !holder.holdings.contains(sealed.info.id))
     })
 }
 

@@ -29,8 +29,8 @@ fn create_overview_at(live_holdings: Vec<(u64, Holdings)>, leader_age: Duration)
 }
 
 fn create_observation(live_holdings: Vec<(u64, Holdings)>) -> Observation {
-    let observe_holder = |(node, holdings)| {
-        let holdings = [(VERSION, Arc::new(holdings))].into();
+    let observe_holder = |(node, holdings): (_, Holdings)| {
+        let holdings = Arc::new(holdings.into());
         (
             NodeId(node),
             HolderObservation {
@@ -129,7 +129,9 @@ fn loss_of_the_oldest_of_many_versions_is_counted_and_listed() {
             version,
             ..create_holdings(1)
         };
-        holder.holdings.entry(version).or_insert(Arc::new(holdings));
+        if !holder.holdings.contains(version) {
+            Arc::make_mut(&mut holder.holdings).merge(holdings.into(), |_| false);
+        }
     }
 
     let overview = OverviewDraft::new(&fixture.state, &OriginTable::default(), "")
@@ -504,6 +506,6 @@ fn lost_cells_are_provisional_while_a_holder_may_announce_them() {
     );
     assert!(list_lost_cells(sealed, 0, &observation, Duration::ZERO).is_provisional);
     let holder = observation.holders.get_mut(&NodeId(2)).unwrap();
-    holder.holdings.clear();
+    holder.holdings = Arc::default();
     assert!(list_lost_cells(sealed, 0, &observation, ATTACHMENT_PERIOD).is_provisional);
 }

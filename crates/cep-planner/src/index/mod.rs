@@ -86,7 +86,7 @@ impl DemandIndex {
     }
 
     pub fn find_region(&self, version: VersionId, region: RegionId) -> Option<&Region> {
-        self.get_regions(version)[region as usize].as_deref()
+        self.versions.get(&version)?[region as usize].as_deref()
     }
 
     /// Replaces the cells of a request that has no assigned ones, and returns whether they differ.

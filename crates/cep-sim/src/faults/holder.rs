@@ -34,7 +34,10 @@ impl World {
 
     pub fn announce_holdings(&mut self, process: ProcessId) {
         let holdings = self.get_holdings(self.network.get_host(process));
-        self.send_report(process, Report::Holder(HolderReport::Holdings(holdings)));
+        self.send_report(
+            process,
+            Report::Holder(HolderReport::Holdings(holdings.into())),
+        );
     }
 
     pub fn list_absences(&self, host: HostId) -> Absences {

@@ -93,7 +93,7 @@ impl Dataset {
     /// Returns the report with which `holder` starts a session.
     pub fn create_holdings_report(&self, holder: HostIndex) -> Report {
         let holdings = Holdings::new(VERSION, self.holdings[holder].clone());
-        Report::Holder(HolderReport::Holdings(holdings))
+        Report::Holder(HolderReport::Holdings(holdings.into()))
     }
 
     pub(super) fn build_layout(&self, selection: Arc<Selection>) -> RequestLayout {

@@ -241,7 +241,7 @@ impl<'a> Fleet<'a> {
                 let reports = self.holdings[peer]
                     .iter()
                     .cloned()
-                    .map(HolderReport::Holdings);
+                    .map(|holdings| HolderReport::Holdings(holdings.into()));
                 (self.actions).extend(reports.map(|it| Action::Report(peer, Report::Holder(it))));
             }
             return;
