@@ -52,6 +52,7 @@ pub fn copy_to_python(py: Python<'_>, content: &[u8], is_mutable: bool) -> PyRes
 
 /// The time goes to the page faults of `target`, which several threads can take at once.
 fn copy_in_parallel(source: &[u8], target: &mut [MaybeUninit<u8>]) {
+    cep_store::pages::advise_huge_pages(target.as_ptr_range());
     let sources = source.chunks(PIECE_BYTES);
     let pieces = Mutex::new(sources.zip(target.chunks_mut(PIECE_BYTES)));
     let take_piece = || pieces.lock().unwrap_or_else(PoisonError::into_inner).next();

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use cep_transport::executor::{ConnectionTask, spawn_connection};
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 
 use super::{ServerState, connection};
 
@@ -23,12 +26,12 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(super) type LastUse = Arc<Mutex<Option<Instant>>>;
 
 pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerState>) {
-    let mut tasks = JoinSet::new();
-    let mut connections: FxHashMap<_, (Instant, LastUse, AbortHandle)> = FxHashMap::default();
-    loop {
+    let (end_sender, mut ended_ids) = mpsc::unbounded_channel();
+    let mut connections: FxHashMap<u64, (Instant, LastUse, ConnectionTask)> = FxHashMap::default();
+    for id in 0.. {
         let socket = tokio::select! {
-            Some(result) = tasks.join_next_with_id() => {
-                connections.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+            Some(id) = ended_ids.recv() => {
+                connections.remove(&id);
                 continue;
             }
             result = listener.accept() => match result {
@@ -46,20 +49,17 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
                 .min_by_key(|(_, (accepted_at, last_use, _))| {
                     last_use.lock().unwrap_or(*accepted_at)
                 });
-            if let Some((_, _, task)) = oldest
-                .map(|(&id, _)| id)
-                .and_then(|id| connections.remove(&id))
-            {
-                task.abort();
+            if let Some((&oldest_id, _)) = oldest {
+                connections.remove(&oldest_id);
             }
         }
-        let last_use = LastUse::default();
-        let task = tasks.spawn(connection::serve_connection(
-            socket,
-            state.clone(),
-            last_use.clone(),
-        ));
-        connections.insert(task.id(), (Instant::now(), last_use, task));
+        let (last_use, end_sender) = (LastUse::default(), end_sender.clone());
+        let serve = connection::serve_connection(socket, state.clone(), last_use.clone());
+        let task = spawn_connection(
+            &Handle::current(),
+            serve.map(move |()| _ = end_sender.send(id)),
+        );
+        connections.insert(id, (Instant::now(), last_use, task));
     }
 }
 

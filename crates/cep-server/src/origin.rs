@@ -7,8 +7,8 @@ use cep_layout::VersionId;
 use cep_messages::dispatch::Rank;
 use cep_messages::pull::{BlockOutcome, BlockRequest, Pull};
 use cep_store::BlockStore;
+use cep_transport::executor::JobQueue;
 use futures_util::future::BoxFuture;
-use tokio::sync::Semaphore;
 use tokio::sync::futures::Notified;
 
 use crate::demand::Demand;
@@ -25,8 +25,8 @@ pub trait RelayOrigin: Send + Sync {
     /// Returns a future that ends when the relay state of any pull may have changed.
     fn wait_for_change(&self) -> Notified<'_>;
 
-    /// Returns the permits that bound the threads which access the store's disk.
-    fn get_disk_permits(&self) -> Arc<Semaphore>;
+    /// Returns the queue of the jobs that access the store's disk.
+    fn get_job_queue(&self) -> &JobQueue;
 
     /// Records that a child's pull has been answered.
     fn record_service(&self);

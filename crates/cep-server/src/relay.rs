@@ -5,7 +5,6 @@ use std::sync::Arc;
 use cep_core::worker::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 use cep_messages::dispatch::Rank;
 use cep_messages::pull::{Absence, BlockOutcome, Pull};
-use cep_session::run_blocking;
 use tokio::time::{Instant, timeout_at};
 
 use super::origin::RelayOrigin;
@@ -51,18 +50,15 @@ pub(super) async fn wait_for_leaves(receiver: &dyn RelayOrigin, pull: &Pull) -> 
     }
 }
 
-/// Runs [`read_blocks`] on another thread, for a store that is on a disk.
+/// Runs [`read_blocks`] as a job, for a store that is on a disk.
 pub(super) async fn read_from_disk(
     receiver: Arc<dyn RelayOrigin>,
     pull: Arc<Pull>,
     lacking: Vec<usize>,
 ) -> Response {
-    let permit = receiver.get_disk_permits().acquire_owned().await;
-    run_blocking(move || {
-        let _permit = permit;
-        read_blocks(&*receiver, &pull, &lacking)
-    })
-    .await
+    let origin = receiver.clone();
+    let read = move || read_blocks(&*origin, &pull, &lacking);
+    receiver.get_job_queue().run(read).await
 }
 
 /// Reads what `receiver` holds of `pull`. It may yet receive more of the blocks `lacking`.

@@ -10,6 +10,7 @@ mod fork_guard;
 pub mod holder;
 mod io_error;
 pub mod ownership;
+pub mod pages;
 mod source;
 pub mod worker;
 

@@ -1,4 +1,4 @@
-//! Framing, mutual TLS, roles and rate limits.
+//! Framing, mutual TLS, roles, rate limits, and the threads that run connections.
 //!
 //! A [`Config`] names a cluster and holds one credential. An [`Endpoint`] built from it opens and
 //! accepts authenticated [`Connection`]s, whose halves read and write frames.
@@ -11,6 +11,7 @@ pub mod credentials;
 mod endpoint;
 mod entropy;
 mod error;
+pub mod executor;
 mod frame;
 mod handshake_limit;
 mod heartbeat;
@@ -49,5 +50,5 @@ pub use path::{PathState, count_undelivered_bytes, get_path_state, open_data_soc
 pub use ping::{answer_ping, exchange_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;
-pub use threads::{build_parallel_runtime, build_serial_runtime, is_panic_expected, run_on_thread};
+pub use threads::{build_parallel_runtime, is_panic_expected, run_on_thread};
 pub use validity::get_unix_milliseconds;

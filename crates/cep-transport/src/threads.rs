@@ -58,8 +58,8 @@ pub fn build_parallel_runtime(builder: &mut Builder, worker_count: usize) -> io:
 }
 
 /// Builds a runtime without worker threads, and with one permanent thread for blocking tasks. A
-/// second one starts when it is needed and the limit allows, so that writes continue during an fsync.
-pub fn build_serial_runtime() -> io::Result<Runtime> {
+/// second one starts when it is needed and the limit allows, so that one slow call delays no other.
+pub(crate) fn build_serial_runtime() -> io::Result<Runtime> {
     check_thread_limit(1)?;
     let mut builder = Builder::new_current_thread();
     builder
@@ -153,7 +153,7 @@ fn check_thread_limit(thread_count: usize) -> io::Result<()> {
     Ok(())
 }
 
-fn describe_spawn_error(error: &io::Error) -> io::Error {
+pub(crate) fn describe_spawn_error(error: &io::Error) -> io::Error {
     let advice = "check `ulimit -u` and the `pids.max` of the cgroup";
     io::Error::new(
         error.kind(),

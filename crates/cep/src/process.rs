@@ -6,8 +6,9 @@ use std::num::NonZeroUsize;
 use std::process::Command;
 
 use anyhow::{Context as _, Result};
+use cep_transport::executor::Executor;
 use rustix::process::{Pid, Signal};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{self, SignalKind};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
@@ -114,6 +115,24 @@ pub fn run_client<T>(client: impl Future<Output = Result<T>>) -> Result<T> {
     run_to_completion(Builder::new_current_thread().enable_all().build(), client)
 }
 
+/// Like [`run_client`], for a client that gets a runtime for its transfer, on other threads.
+/// Whatever blocks the transfer, the main thread then still prints progress and handles signals.
+pub fn run_transfer_client<T, F: Future<Output = Result<T>>>(
+    create_client: impl FnOnce(io::Result<Handle>) -> F,
+) -> Result<T> {
+    let runtime = Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.context("cannot create the runtime")?;
+    let executor = Executor::start();
+    let supervised = executor.as_ref().ok().copied();
+    let client = create_client(executor.map(|executor| executor.handle().clone()));
+    let result = match supervised {
+        Some(executor) => executor.supervise(&runtime, survive_file_size_limit(client)),
+        None => runtime.block_on(client),
+    };
+    runtime.shutdown_background();
+    result
+}
+
 /// Runs `scheduler` as a server with one thread per core.
 pub fn run_scheduler(scheduler: impl Future<Output = Result<()>>) -> Result<()> {
     if let Err(error) = raise_priority() {
@@ -169,15 +188,16 @@ fn run_to_completion<T>(
     task: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let runtime = runtime.context("cannot create the runtime")?;
-    let result = runtime.block_on(async {
-        // With a handler, a write beyond `ulimit -f` fails like one to a full disk, and does not
-        // kill the process.
-        let _handler = unix::signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
-        task.await
-    });
+    let result = runtime.block_on(survive_file_size_limit(task));
     // Everything acknowledged is durable, so a thread that is blocked on I/O need not finish.
     runtime.shutdown_background();
     result
+}
+
+/// With a handler, a write beyond `ulimit -f` fails like one to a full disk, and does not kill the process.
+async fn survive_file_size_limit<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let _handler = unix::signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+    task.await
 }
 
 /// Lowers the nice value of this thread and of later ones, unless the user has chosen one.

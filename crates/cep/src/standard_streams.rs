@@ -46,7 +46,8 @@ struct Queue {
 /// Which text is queued.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum QueuePolicy {
-    /// Text for a file, and text that a pipe may have no space for. The thread starts on demand.
+    /// Text for a file, and text that a pipe may have no space for. The thread runs only while
+    /// there is such text, so that thousands of workers fit on one machine.
     IfWriteMayBlock,
     /// All text. The thread starts at once.
     Always,
@@ -199,6 +200,10 @@ fn write_queue() {
     let mut queue = lock_queue();
     loop {
         let Some((stream, text)) = queue.texts.pop_front() else {
+            if queue.policy == Some(QueuePolicy::IfWriteMayBlock) {
+                queue.has_thread = false;
+                return;
+            }
             queue = TEXT_QUEUED
                 .wait(queue)
                 .unwrap_or_else(PoisonError::into_inner);

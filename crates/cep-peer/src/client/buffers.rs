@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use cep_store::pages::advise_huge_pages;
 use parking_lot::Mutex;
 
 /// The allocator reuses smaller buffers by itself.
@@ -23,7 +24,9 @@ impl BufferCache {
         let mut spare = self.0.lock();
         // A result that the caller keeps must not hold much more memory than its length.
         if !(length..=2 * length).contains(&spare.capacity()) {
-            return vec![0; length];
+            let bytes = vec![0; length];
+            advise_huge_pages(bytes.as_ptr_range());
+            return bytes;
         }
         let mut bytes = std::mem::take(&mut *spare);
         bytes.resize(length, 0);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::monitor::{ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL, SUSPICION_TIMEOUT};
+use cep_transport::executor::ConnectionTask;
 use cep_transport::{SharedStream, get_path_state};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::pipeline::{Outbox, Pipeline};
 use super::request::Event;
@@ -29,7 +29,7 @@ pub(super) struct Connection {
     pub phase: Phase,
     /// Wakes its task, which then sends what the pipeline has.
     pub wakeup: Arc<Notify>,
-    pub task: Option<AbortOnDropHandle<()>>,
+    pub task: Option<ConnectionTask>,
     /// When it last received a byte, or started to owe an answer.
     pub heard_at: Duration,
     /// When a reader was last known to use it.

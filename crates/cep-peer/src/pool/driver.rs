@@ -10,6 +10,7 @@ use bytes::Bytes;
 use cep_core::monitor::{CHECK_INTERVAL, MonitorAction};
 use cep_core::source_choice::Source;
 use cep_messages::pull::{FromSource, MAX_RESPONSE_FRAME_BYTES};
+use cep_transport::executor::{has_pending_job, spawn_connection};
 use cep_transport::{Connection, Endpoint, Error, FrameReader, Service, open_data_socket};
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
@@ -18,7 +19,6 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::Phase;
 use super::state::{ConnectionError, ConnectionKey, IDLE_TIMEOUT, PoolState};
@@ -66,7 +66,7 @@ impl Driver {
                 let (wakeup, is_direct) =
                     (connection.wakeup.clone(), connection.pipeline.is_direct());
                 let task = self.clone().run_connection(key, wakeup, is_direct);
-                connection.task = Some(AbortOnDropHandle::new(connection.runtime.spawn(task)));
+                connection.task = Some(spawn_connection(&connection.runtime, task));
             }
         }
         while let Some(action) = state.monitor.poll_action() {
@@ -178,7 +178,7 @@ impl Driver {
                     let ((frame, byte_count), started_at) = (result?, Instant::now());
                     self.dispatch(|state, now| state.handle_input(now, key, frame, byte_count))?;
                     // tokio polls timers and other sockets only after polling a task dozens of times.
-                    if started_at.elapsed() >= MAX_POLL_DURATION {
+                    if has_pending_job() || started_at.elapsed() >= MAX_POLL_DURATION {
                         tokio::task::yield_now().await;
                     }
                 }

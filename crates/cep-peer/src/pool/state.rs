@@ -7,6 +7,7 @@ use bytes::Bytes;
 use cep_core::monitor::{HolderMonitor, Reply};
 use cep_core::source_choice::{Penalty, Source, SourceMeters};
 use cep_messages::pull::{FromSource, ToSource};
+use cep_transport::executor::count_connection_threads;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
@@ -93,7 +94,7 @@ impl SourceEntry {
             .filter(|connection| route.can_use(connection));
         route.lane == Lane::Bulk
             && !self.connections[index].is_stalled(now)
-            && eligible.count() < limit.min(route.runtime.metrics().num_workers())
+            && eligible.count() < limit.min(count_connection_threads(&route.runtime))
     }
 }
 

@@ -20,11 +20,13 @@ use cep_messages::share::Share;
 use cep_server::RelayOrigin;
 use cep_session::Error;
 use cep_store::BlockStore;
+use cep_transport::executor::JobQueue;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::futures::Notified;
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, mpsc};
+use tokio_util::task::TaskTracker;
 
 use crate::pool::Pool;
 use sources::SourceHandle;
@@ -60,7 +62,9 @@ pub struct Receiver {
     share: Share,
     pool: Pool,
     runtime: Handle,
-    offload_permits: Arc<Semaphore>,
+    jobs: JobQueue,
+    /// The responses that are being stored.
+    writes: TaskTracker,
     /// Signalled when the reader of a stream has reached its end.
     pub stream_consumed: Notify,
     change: Notify,
@@ -87,8 +91,8 @@ impl RelayOrigin for Receiver {
         self.change.notified()
     }
 
-    fn get_disk_permits(&self) -> Arc<Semaphore> {
-        self.offload_permits.clone()
+    fn get_job_queue(&self) -> &JobQueue {
+        &self.jobs
     }
 
     fn record_service(&self) {
@@ -129,7 +133,8 @@ impl Receiver {
             version,
             share,
             pool,
-            offload_permits: storing::create_offload_permits(&runtime),
+            jobs: JobQueue::new(&runtime),
+            writes: TaskTracker::new(),
             stream_consumed: Notify::new(),
             runtime,
             change: Notify::new(),

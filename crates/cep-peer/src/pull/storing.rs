@@ -1,5 +1,5 @@
-//! Verifies and stores responses: on other threads if they are large or go to a disk, and otherwise
-//! in the connection's task. A write that blocked the event loop would stop the failure detector.
+//! Verifies and stores responses: as jobs if they are large or go to a disk, and otherwise in the
+//! connection's task. A write that blocked that task would stop other readers and the failure detector.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,69 +7,37 @@ use std::sync::atomic::Ordering;
 use cep_core::source_choice::Source;
 use cep_core::worker::Delivery;
 use cep_messages::pull::BlockRequest;
-use cep_session::run_blocking;
 use cep_store::worker::WriteError;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 use super::{Receiver, ReceiverEvent};
 use crate::pool::Response;
 
 /// A smaller response is stored in memory before another thread could take it over.
-const MIN_OFFLOADED_BYTES: usize = 128 << 10;
-/// The limit of one receiver's responses that are stored on other threads at a time.
-const MAX_OFFLOADED_RESPONSE_COUNT: usize = 8;
-
-/// Returns one permit per response that may be stored on another thread at a time.
-pub(super) fn create_offload_permits(runtime: &Handle) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(count_offload_permits(runtime)))
-}
-
-fn count_offload_permits(runtime: &Handle) -> usize {
-    runtime
-        .metrics()
-        .num_workers()
-        .min(MAX_OFFLOADED_RESPONSE_COUNT)
-}
+const MIN_JOB_BYTES: usize = 128 << 10;
 
 impl Receiver {
-    /// Waits for the responses that other threads are storing.
+    /// Waits for the responses that are being stored.
     pub async fn wait_for_writes(&self) {
-        let permit_count = count_offload_permits(&self.runtime) as u32;
-        drop(self.offload_permits.acquire_many(permit_count).await);
+        self.writes.close();
+        self.writes.wait().await;
     }
 
-    /// Runs `operation`, which may block on the disk of the store, on one of a few other threads.
-    pub async fn access_disk<T: Send + 'static>(
-        self: Arc<Self>,
-        operation: impl FnOnce(&Arc<Self>) -> T + Send + 'static,
-    ) -> T {
-        let permit = self.offload_permits.clone().acquire_owned().await;
-        run_blocking(move || {
-            let _permit = permit;
-            operation(&self)
-        })
-        .await
-    }
-
-    /// Runs `store`, which stores `payload_bytes`, on another thread, so that the connection can decrypt
-    /// the next response meanwhile. Without a permit, a response for memory is stored here, and one for
-    /// a disk waits in a task. The windows of the pulls bound those that wait.
+    /// Runs `store`, which stores `payload_bytes`, so that the connection can decrypt the next response
+    /// meanwhile. The windows of the pulls bound the responses that wait.
     pub(super) fn start_storing(
-        self: &Arc<Self>,
+        &self,
         payload_bytes: usize,
         store: impl FnOnce() + Send + 'static,
     ) {
+        let token = self.writes.token();
+        let store = move || {
+            let _token = token;
+            store();
+        };
         if self.store.is_on_disk() && payload_bytes > 0 {
-            self.runtime.spawn(self.clone().access_disk(|_| store()));
-        } else if payload_bytes >= MIN_OFFLOADED_BYTES
-            && self.runtime.metrics().num_workers() > 1
-            && let Ok(permit) = self.offload_permits.clone().try_acquire_owned()
-        {
-            self.runtime.spawn_blocking(move || {
-                let _permit = permit;
-                store();
-            });
+            self.jobs.submit(store);
+        } else if payload_bytes >= MIN_JOB_BYTES {
+            self.jobs.submit_computation(store);
         } else {
             store();
         }

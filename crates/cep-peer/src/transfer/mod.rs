@@ -280,14 +280,6 @@ impl Transfer {
     pub fn share_bytes(&self) -> Result<Bytes, Error> {
         let store = self.get_store();
         let store = store.ok_or_else(|| Error::other("the transfer has not started"))?;
-        Ok(Bytes::from_owner(SharedBuffer(store.share_bytes()?)))
-    }
-}
-
-struct SharedBuffer(Arc<Vec<u8>>);
-
-impl AsRef<[u8]> for SharedBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
+        Ok(Bytes::from_owner(store.share_bytes()?))
     }
 }

@@ -1,7 +1,7 @@
 //! Opens the store, the range server and the session of a transfer.
 
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::monitor::SUSPICION_TIMEOUT;
@@ -16,7 +16,8 @@ use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient};
 use cep_store::worker::{
     Cancellation, OutputForm, OutputLock, StoredRequest, WorkerStore, get_state_directory,
 };
-use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
+use cep_transport::executor::Executor;
+use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::holders::HeldSegments;
@@ -25,11 +26,9 @@ use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, Startup
 use crate::pool::Pool;
 use crate::pull::Receiver;
 
-/// A request of this size gets more threads than the caller's one. A smaller one is over before
-/// they pay off, and thousands of small workers must fit on one machine.
+/// A request of this size runs on the process's executor, which can use every core. A smaller one is
+/// over before further threads and connections pay off.
 const PARALLEL_REQUEST_BYTES: u64 = 128 << 20;
-/// The limit of the threads that verify and store blocks.
-const MAX_DATA_THREAD_COUNT: usize = 8;
 /// How long a rerun on a complete output waits for the cluster before it only verifies it.
 const RERUN_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -358,20 +357,9 @@ async fn verify_offline(
 
 /// Returns the runtime for the connections of a request of `requested_bytes`.
 fn select_runtime(requested_bytes: u64) -> Handle {
-    static DATA_RUNTIME: OnceLock<std::io::Result<Runtime>> = OnceLock::new();
-    let current = Handle::current();
-    if requested_bytes < PARALLEL_REQUEST_BYTES
-        || current.runtime_flavor() != RuntimeFlavor::CurrentThread
-    {
-        return current;
+    let executor = (requested_bytes >= PARALLEL_REQUEST_BYTES).then(Executor::get_shared);
+    match executor {
+        Some(Ok(executor)) => executor.handle().clone(),
+        None | Some(Err(_)) => Handle::current(),
     }
-    let runtime = DATA_RUNTIME.get_or_init(|| {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut builder = Builder::new_multi_thread();
-        let worker_count = core_count.min(MAX_DATA_THREAD_COUNT);
-        cep_transport::build_parallel_runtime(builder.thread_name("cep-data"), worker_count)
-    });
-    runtime
-        .as_ref()
-        .map_or(current, |runtime| runtime.handle().clone())
 }

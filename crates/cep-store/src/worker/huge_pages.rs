@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use crate::files::write_slices_at;
+use crate::pages::HUGE_PAGE_BYTES;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The unit of allocation. Each one waits for every busy core once, whatever its size.
 const REGION_BYTES: usize = 4 * HUGE_PAGE_BYTES;
 /// About twice the time that the same memory takes in small pages.

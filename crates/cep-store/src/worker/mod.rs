@@ -37,6 +37,7 @@ mod huge_pages;
 mod journal;
 mod leaf_spans;
 mod markers;
+mod memory_payload;
 mod open;
 mod output_index;
 mod packed_payload;
@@ -62,6 +63,7 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::cancellation::Cancellation;
 pub use self::error::{StoreError, StoreErrorKind, WriteError};
+pub use self::memory_payload::SharedBytes;
 pub use self::open::{VerifiedOutput, verify_output};
 pub use self::reverify::Reverified;
 pub use self::state::{OutputForm, OutputLock, StoredRequest, get_state_directory, read_request};
@@ -119,7 +121,7 @@ impl WorkerStore {
     }
 
     /// Returns the packed bytes of a complete store in memory, which keeps relaying them.
-    pub fn share_bytes(&self) -> Result<Arc<Vec<u8>>, StoreError> {
+    pub fn share_bytes(&self) -> Result<SharedBytes, StoreError> {
         self.check_complete()?;
         let bytes = self.payload.share_bytes();
         bytes.ok_or(StoreError::Unsupported("a store on disk has no buffer"))

@@ -6,14 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cep_layout::FileId;
-use parking_lot::RwLock;
 
 use super::error::StoreError;
+use super::memory_payload::{MemoryPayload, SharedBytes};
 use super::packed_payload::{PackedPayload, PartialPayload};
 use super::state::{OutputForm, StatePaths, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
 use super::window::WindowPayload;
-use super::write_hints::populate_pages;
 use crate::io_error::IoContext;
 
 /// Slices that are shorter on average are concatenated faster than the kernel gathers them.
@@ -21,7 +20,7 @@ const MIN_GATHERED_BYTES: usize = 1024;
 
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
 pub(super) enum Payload {
-    Memory(RwLock<Arc<Vec<u8>>>),
+    Memory(Arc<MemoryPayload>),
     Window(WindowPayload),
     Packed(PackedPayload),
     /// Read-only.
@@ -31,7 +30,7 @@ pub(super) enum Payload {
 
 impl Payload {
     pub fn in_memory(length: u64) -> Self {
-        Self::Memory(RwLock::new(Arc::new(vec![0; length as usize])))
+        Self::Memory(Arc::new(MemoryPayload::new(length as usize)))
     }
 
     /// Opens or creates the payload at `path`, and removes from it whatever cannot belong to
@@ -74,12 +73,7 @@ impl Payload {
     pub fn write(&self, file: FileId, offset: u64, data: &[u8]) -> Result<(), StoreError> {
         match self {
             Self::Memory(bytes) => {
-                let range = offset as usize..offset as usize + data.len();
-                // Page faults take longer than the copy, and need no exclusive lock.
-                let pages = bytes.read()[range.clone()].as_ptr_range();
-                populate_pages(pages);
-                let mut bytes = bytes.write();
-                Arc::make_mut(&mut bytes)[range].copy_from_slice(data);
+                bytes.write(offset as usize, data);
                 Ok(())
             }
             Self::Window(window) => {
@@ -112,12 +106,7 @@ impl Payload {
     /// Fills `buffer` with the bytes of `file` at the packed offset `offset`.
     pub fn read(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         match self {
-            Self::Memory(bytes) => {
-                let bytes = bytes.read();
-                let source = bytes.get(offset as usize..offset as usize + buffer.len());
-                buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
-                Ok(())
-            }
+            Self::Memory(bytes) => bytes.read(offset as usize, buffer),
             Self::Window(window) => window.read(offset, buffer),
             Self::Packed(packed) => packed.read(offset, buffer),
             Self::Partial(partial) => partial.read(offset, buffer),
@@ -194,9 +183,9 @@ impl Payload {
         }
     }
 
-    pub fn share_bytes(&self) -> Option<Arc<Vec<u8>>> {
+    pub fn share_bytes(&self) -> Option<SharedBytes> {
         match self {
-            Self::Memory(bytes) => Some(bytes.read().clone()),
+            Self::Memory(bytes) => Some(bytes.share_bytes()),
             _ => None,
         }
     }

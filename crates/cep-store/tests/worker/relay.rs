@@ -57,7 +57,7 @@ fn workers_with_different_selections_relay_whatever_they_hold() {
             let held_bytes = store.get_held_bytes();
             assert_eq!(held_bytes + pull_missing(store, &version), offsets.count());
             assert_eq!(
-                *store.share_bytes().unwrap(),
+                store.share_bytes().unwrap().as_ref(),
                 gather_bytes(version.get_content(0), offsets)
             );
         }
@@ -151,7 +151,10 @@ fn relay_with_a_flipped_byte_retires_and_refetches_one_group() {
     assert_eq!(complete(&relay, &version), (0, 36 * 256));
     assert_eq!(output.read(), version.get_content(0));
     pull_missing(&receiver, &relay);
-    assert_eq!(*receiver.share_bytes().unwrap(), version.get_content(0));
+    assert_eq!(
+        receiver.share_bytes().unwrap().as_ref(),
+        version.get_content(0)
+    );
 }
 
 #[test]

@@ -30,7 +30,7 @@ use tracing::level_filters::LevelFilter;
 
 use crate::arguments::ConfigArguments;
 use crate::launcher::Launcher;
-use crate::process::{self, run_client, run_node, run_scheduler};
+use crate::process::{self, run_client, run_node, run_scheduler, run_transfer_client};
 use crate::standard_streams::{QueuePolicy, check_stdout, enable_queue};
 
 const EPILOGUE: &str = "\
@@ -98,7 +98,9 @@ impl Cli {
             enable_queue(QueuePolicy::Always);
         }
         match self.command {
-            Command::Get(arguments) => return run_client(get::run(arguments, config)),
+            Command::Get(arguments) => {
+                return run_transfer_client(|runtime| get::run(arguments, config, runtime));
+            }
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
             Command::Verify(arguments) => verify::run(&arguments),
             Command::Publish(arguments) => return run_client(publish::run(arguments, config)),

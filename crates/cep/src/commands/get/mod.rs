@@ -5,16 +5,17 @@ mod command;
 mod dry_run;
 mod json;
 mod reporter;
-mod runtime;
 mod stdout;
 mod titles;
 
 use std::ffi::OsString;
+use std::io;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use cep_layout::VersionName;
 use cep_peer::{Error, ErrorKind, SchedulerClient, StreamReader, Summary, Transfer, TransferEvent};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -32,7 +33,12 @@ const OUTCOME_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How long an interrupted process waits for its disk to make the received data durable.
 const SYNC_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
-pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
+/// Runs the transfer on `runtime`. The failure to start that is reported like any other.
+pub async fn run(
+    arguments: Arguments,
+    config: &ConfigArguments,
+    runtime: io::Result<Handle>,
+) -> Result<u8> {
     // Its test for a terminal can block on a file, so signals keep their default action until then.
     let reporter = Reporter::new(&arguments);
     let mut termination = Termination::listen()?;
@@ -40,7 +46,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     enable_queue(QueuePolicy::IfWriteMayBlock);
     let mut transfer = None;
     let result = tokio::select! {
-        result = download(&arguments, config, &reporter, &mut transfer) => Ok(result),
+        result = download(&arguments, config, runtime, &reporter, &mut transfer) => Ok(result),
         error = wait_for_interruption(&mut termination, &arguments, started_at) => Err(error),
         never = reporter.repeat_progress() => match never {},
     };
@@ -169,12 +175,13 @@ pub fn print_failure(error: Error) {
 async fn download(
     arguments: &Arguments,
     config: &ConfigArguments,
+    runtime: io::Result<Handle>,
     reporter: &Reporter,
     transfer: &mut Option<Transfer>,
 ) -> Result<Summary> {
     arguments.check_output_options()?;
     let peer = arguments.resolve_peer_options()?;
-    let runtime = runtime::start_transfer_runtime()?;
+    let runtime = runtime.context("cannot create the runtime of the transfer")?;
     // The file may be a pipe, or on a blocked disk.
     let config = config.clone();
     let config = runtime.spawn_blocking(move || config.load()).await??;

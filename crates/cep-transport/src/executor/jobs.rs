@@ -1,0 +1,123 @@
+//! Functions that may block, and so run outside any task.
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+
+use super::Executor;
+use super::threads::{Activity, get_activity};
+
+/// The limit of one queue's jobs on the blocking threads of a runtime without an executor.
+const MAX_BLOCKING_THREAD_COUNT: usize = 8;
+
+pub(super) type QueueId = u64;
+
+pub(super) struct Job {
+    pub queue: QueueId,
+    pub function: Box<dyn FnOnce() + Send>,
+}
+
+thread_local! {
+    /// The job that this thread runs when its current task returns.
+    static PENDING_JOB: Cell<Option<Job>> = const { Cell::new(None) };
+}
+
+pub(super) fn take_pending_job() -> Option<Job> {
+    PENDING_JOB.take()
+}
+
+/// Returns whether a job waits for the current task, which should then yield.
+pub fn has_pending_job() -> bool {
+    let job = PENDING_JOB.take();
+    let is_pending = job.is_some();
+    PENDING_JOB.set(job);
+    is_pending
+}
+
+/// The jobs that use one disk or buffer, and so may block together. They run in any order.
+pub struct JobQueue(Backend);
+
+enum Backend {
+    Executor(&'static Executor, QueueId),
+    BlockingPool(Handle, Arc<Semaphore>),
+}
+
+impl JobQueue {
+    /// Returns a queue of the executor of `runtime`, or else of that runtime's blocking threads.
+    pub fn new(runtime: &Handle) -> Self {
+        static QUEUE_COUNT: AtomicU64 = AtomicU64::new(0);
+        Self(match Executor::find(runtime) {
+            Some(executor) => {
+                Backend::Executor(executor, QUEUE_COUNT.fetch_add(1, Ordering::Relaxed))
+            }
+            None => {
+                let thread_count = runtime.metrics().num_workers();
+                let permits = Semaphore::new(thread_count.min(MAX_BLOCKING_THREAD_COUNT));
+                Backend::BlockingPool(runtime.clone(), Arc::new(permits))
+            }
+        })
+    }
+
+    /// Queues `function`. The caller bounds the number of its jobs.
+    pub fn submit(&self, function: impl FnOnce() + Send + 'static) {
+        match &self.0 {
+            &Backend::Executor(executor, queue) => {
+                let function = Box::new(function);
+                let job = Job { queue, function };
+                // A second job must not wait for the first, which may block.
+                if get_activity(executor) == Some(Activity::Task) && !has_pending_job() {
+                    PENDING_JOB.set(Some(job));
+                } else {
+                    executor.add_work(|state| state.jobs.push_back(job));
+                }
+            }
+            Backend::BlockingPool(runtime, permits) => {
+                let permit = permits.clone().acquire_owned();
+                runtime.spawn(async move {
+                    let permit = permit.await;
+                    tokio::task::spawn_blocking(move || {
+                        let _permit = permit;
+                        function();
+                    });
+                });
+            }
+        }
+    }
+
+    /// Submits `function`, which does not block, if another thread can run its caller meanwhile.
+    /// Otherwise calls it.
+    pub fn submit_computation(&self, function: impl FnOnce() + Send + 'static) {
+        let Backend::BlockingPool(runtime, permits) = &self.0 else {
+            return self.submit(function);
+        };
+        if runtime.metrics().num_workers() > 1
+            && let Ok(permit) = permits.clone().try_acquire_owned()
+        {
+            runtime.spawn_blocking(move || {
+                let _permit = permit;
+                function();
+            });
+        } else {
+            function();
+        }
+    }
+
+    /// Submits `function`, and returns its result. It is skipped if this future is dropped first.
+    pub async fn run<T: Send + 'static>(&self, function: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, result) = oneshot::channel();
+        self.submit(move || {
+            if !sender.is_closed() {
+                let _ = sender.send(catch_unwind(AssertUnwindSafe(function)));
+            }
+        });
+        match result.await {
+            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+            // The runtime is shutting down, and is about to drop this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
