@@ -2,3 +2,46 @@
 
 **The question for many machines.** With 128 tasks on each host, which of a host's cores, its link, the holders and the leader limits
 `mixed`, and why are the last hosts last? One machine cannot show that: 128 tasks of one host already fill its cores.
+
+## Method
+
+[`bench/fleet/machine.py`](../bench/fleet/README.md#where-the-time-goes) runs `mixed` with 128 tasks of 13 to 32 MB on each host, with default settings and no throttle.
+All tasks start at once, and every output byte is compared afterwards. Each host also reads 64 KiB at a random offset about every 2 s.
+Each machine samples its cores once a second. A host's idle time is attributed to what its tasks were waiting for.
+
+**This is not the target's size or hardware.** The target has 1,400 machines with links of 100 Gbit/s. At most 1,000 virtual machines with 2,048 cores in all
+can be had. Hosts and holders have 2 cores here, and schedulers 8. Their traffic goes through tunnels on those cores, and their speeds differ by up to a factor of 2.
+A process can have 20,000 descriptors. Without agents each task holds a connection to the leader, so about 150 hosts are the most that 8dccc11 can serve here.
+
+**The limit** is the greatest of three times, for the host with the most bytes, at the median host's speeds. Those are measured just before, on all machines at once.
+
+| Limit | How it is counted |
+|---|---|
+| Link | The host's distinct bytes, at the rate of plain TCP from 8 random machines |
+| Disk | Plain writes and syncs of files of the outputs' sizes |
+| CPU | The CPU time of those two, plus 0.36 s/GB to decrypt, verify and encrypt the distinct bytes, over the cores |
+
+It leaves out the holders' first copies, which need about 3 s, proofs, and the start of 128 processes.
+
+## Before any speed work (8dccc11, seed 4002, one run)
+
+| | |
+|---|---|
+| Hosts, tasks, holders | 100, 12,800, 40 |
+| Limit | 9.3 s (link; CPU 7.1 s, disk 1.3 s) |
+| Makespan | **93.8 s, 10.1 times the limit** |
+| Hosts with all tasks acknowledged: 50% / 90% / last | 8.6 / 9.4 / 10.0 s |
+| With a first byte for all tasks | 17.2 / 23.3 / 34.8 s |
+| With all tasks complete | 68.0 / 76.1 / 93.8 s; the long tail is 17.7 s |
+| One task: p50 / p99 | 59.7 / 85.1 s |
+| One small read: p50 / p99 | 9.1 / 13.8 s |
+| Hosts' cores up to the 90% | Computing 23%, kernel (network, files, thread switches) 45%, disk 0%, taken by the hypervisor 14%, waiting for sources 6%, for the acknowledgement 1%, finished 11% |
+| Holders' cores up to the 90% | Computing 10%, kernel 23%, hypervisor 16%, idle 51% |
+| Leader | 1.9 cores; its busiest thread 82% |
+| A host's link | 1.09 copies of its 2.0 GB of distinct bytes |
+| Why the last 3% were last | Slower machines, with the same work: the hypervisor took 26% of their cores, and plain TCP reached 171 MB/s there against 262. They waited 4% of the time |
+
+**The hosts were busy, so each must do less.** A host spent about 100 CPU seconds on 2.8 GB of outputs, or 35 s/GB, where one fast download costs 2 s/GB on a large machine.
+So the cost is per task and per pull, not per byte. With only 10 hosts, the median host still needed 53 s, which rules out the leader and the size of the cluster as the first cause.
+In a profile of one of those hosts, `pwrite` and `fdatasync` had 5% each, the socket calls 6%, and encryption 0.5%.
+The leader comes next: it acknowledged about 1,300 requests per second, and its thread was nearly saturated at a tenth of the target's tasks.

@@ -46,7 +46,7 @@ async def run_worker(arguments: argparse.Namespace, hosts: list[str]) -> float:
 
     await asyncio.sleep(arguments.start_time - time.time())
     await asyncio.gather(*(pull_blocks() for _ in range(min(PARALLEL_SOURCE_COUNT, len(sources)))))
-    return round(time.time() - arguments.start_time, 2)
+    return round(time.time() - float(arguments.start_time), 2)
 
 
 async def run_machine(arguments: argparse.Namespace) -> None:

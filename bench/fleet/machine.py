@@ -119,7 +119,11 @@ def calibrate_machine(machine: Machine) -> None:
 
 def run_workload(machine: Machine) -> None:
     """Run a host's tasks, and sample the machine. Outputs are checked after the common end."""
-    arguments, workers, directory = machine.arguments, machine.workers, machine.directory / "outputs"
+    arguments, workers, directory = (
+        machine.arguments,
+        machine.workers,
+        machine.directory / "outputs",
+    )
     end_time = arguments.start_time + arguments.duration_s
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir()

@@ -36,7 +36,7 @@ class Task:
 
 
 class TaskSet:
-    """Creates the processes in advance, and starts them together by closing their standard input."""
+    """Creates the processes in advance, and starts them together by closing their stdin."""
 
     def __init__(self, directory: Path, start_time: float) -> None:
         self._directory, self._start_time = directory, start_time

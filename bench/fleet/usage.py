@@ -68,7 +68,7 @@ class Sampler:
         return {"samples": self._samples}
 
     def _record_samples(self) -> None:
-        """A sample is [time_s, CPU ticks, link MB, task states, service ticks, its top thread's]."""
+        """A sample: time_s, CPU ticks, link MB, task states, service ticks, its top thread's."""
         ticks, link_bytes = read_cpu_ticks(), read_link_bytes()
         threads = read_thread_ticks(self._process_id_path)
         while not self._is_stopped.wait(SAMPLE_INTERVAL_S):

@@ -15,7 +15,16 @@ from functools import partial
 from typing import TypeVar
 
 import bound
-from generate import HEADER_BYTES, ROW_BYTES, SCALES, Scale, Selection, assign_racks, sample_zipf
+from generate import (
+    HEADER_BYTES,
+    ROW_BYTES,
+    SCALES,
+    Scale,
+    Selection,
+    assign_hosts,
+    assign_racks,
+    sample_zipf,
+)
 from segments import Segments
 from workload import SMALL_REQUEST_BYTES, Holder, Rack, Worker, Workload
 
@@ -320,6 +329,10 @@ def build_workload(scale_name: str, seed: int) -> Workload:
     workers = draw_workers(worker_rng, scale, traits)
     workers += draw_small_requests(worker_rng, scale, workers)
     workload = Workload(f"family-{scale_name}", seed, scale.dataset_bytes, holders, workers, [])
+    if scale.tasks_per_host > 1 and rate_rng.random() < 0.5:
+        workload = replace(workload, workers=rate_rng.sample(workers, len(workers)))
+        traits.append("populations share hosts")
+    workload = assign_hosts(workload, scale)
     if rate_rng.random() < 0.35:
         workload = assign_racks(workload, rate_rng.choice((2, 4, 8)), 1)
         traits.append(f"{len(workload.racks)} racks")

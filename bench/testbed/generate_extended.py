@@ -76,10 +76,12 @@ def kill_host(target: str) -> Variant:
 
 
 def kill_tenth(role: str) -> Variant:
-    """Return a variant that kills 10% of the holders or workers at once and restarts them."""
+    """Return a variant that kills 10% of the nodes of `role` at once and restarts them."""
 
     def add_faults(rng: random.Random, scale: Scale, base: Workload) -> Workload:
-        ids = [node.id for node in (base.holders if role == "holder" else base.workers)]
+        ids = [node.id for node in getattr(base, f"{role}s")]
+        if not ids:
+            raise ValueError(f"workload {base.name} has no {role}s")
         at_s = 0.35 * scale.nominal_s
         targets = rng.sample(ids, math.ceil(len(ids) / 10))
         faults = [Fault(at_s, "kill", target, RESTART_DELAY_S) for target in targets]
@@ -96,6 +98,7 @@ VARIANTS: dict[str, list[Variant]] = {
     "leader-kill": [kill_host("leader")],
     "holder-kills": [kill_tenth("holder")],
     "worker-kills": [kill_tenth("worker")],
+    "agent-kills": [kill_tenth("host")],
     "all-kills": [kill_host("leader"), kill_tenth("holder"), kill_tenth("worker")],
 }
 KINDS = [*generate.KINDS, "family", "spread-hotspot", "basins-scheduler-pause", *VARIANTS]

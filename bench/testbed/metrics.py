@@ -41,6 +41,7 @@ def compare_with_bounds(run: Metrics, bound: Bound, floor: Bound) -> Metrics:
         "requested_bytes": bound.requested_bytes,
         "unique_bytes": bound.unique_bytes,
         "received_over_requested": run["worker_received_bytes"] / bound.requested_bytes,
+        "received_over_floor": run["worker_received_bytes"] / floor.requested_bytes,
         "holder_sent_over_floor": run["holder_sent_bytes"] / floor.unique_bytes,
         "rack_copy_ratio": run["rack_received_bytes"] / remote_bytes if remote_bytes else None,
     }

@@ -52,6 +52,7 @@ def summarize_runs(runs: list[Metrics]) -> dict[str, str]:
         "holder bytes where tight: p50 / max": format_percentiles(
             list_values(holder_bound, "holder_sent_over_floor"), 50, 100
         ),
+        "link copies": format_percentiles(list_values(runs, "received_over_floor"), 50),
         "rack copies": format_percentiles(list_values(runs, "rack_copy_ratio"), 50),
         "small wait: p50 / p99": format_percentiles(small_waits, 50, 99),
         "mean wait": format_percentiles(list_values(runs, "mean_wait_s"), 50),

@@ -12,7 +12,7 @@ from bound import compute_bound, compute_floor
 from generate import SCALES, Selection
 from relay_bound import compute_relay_bound
 from segments import HASH_BYTES, LEAF_SHIFT, HolderBytes, Segments
-from workload import Holder, Worker, Workload, expand_selection, format_workload
+from workload import Holder, SharedHost, Worker, Workload, expand_selection, format_workload
 
 DATASET_BYTES = 20_000
 
@@ -86,3 +86,19 @@ def test_family_is_reproducible_and_calibrated(seed: int) -> None:
     floor_s = compute_floor(workload).bound_s
     assert compute_bound(workload).bound_s <= floor_s <= SCALES["tiny"].nominal_s * 1.01
     assert floor_s >= SCALES["tiny"].nominal_s / 2
+
+
+def test_workers_of_a_host_share_its_link_and_their_bytes() -> None:
+    holders = [Holder("h0", 10_000, 10_000, [[0, 4096]])]
+    workers = [
+        Worker("w0", 1, 1, 0, [[0, 1000]], host="c0"),
+        Worker("w1", 1, 1, 0, [[500, 1000]], host="c0"),
+        Worker("w2", 1, 1, 20, [[1000, 700]], host="c0"),
+        Worker("w3", 1, 1, 0, [[0, 1000]], host="c1"),
+    ]
+    hosts = [SharedHost(f"c{i}", 100, 100) for i in range(2)]
+    bound = compute_bound(Workload("test", 0, 4096, holders, workers, [], hosts=hosts))
+    assert bound.requested_bytes == 1700 + 1000
+    assert bound.download_s == 20 + 200 / 100
+    workers.pop(2)
+    assert compute_bound(Workload("test", 0, 4096, holders, workers, [], hosts=hosts)).bound_s == 15

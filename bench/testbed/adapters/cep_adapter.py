@@ -6,6 +6,7 @@ It is not given link rates, arrival times or faults. The start of each worker pr
 Options: `binary=PATH` selects the executable, `linger=DURATION` makes workers relay after their
 completion, `locations=false` omits the racks, `cache=SIZE` is the holders' `--cache-size`, and
 `window=SHARE` makes each worker an ordered stream whose window is that share of its request.
+`agent=false` starts no agent on shared hosts.
 """
 
 from __future__ import annotations
@@ -19,7 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from interface import Adapter, Command, Output, wait_until
-from workload import Holder, Worker, count_bytes, expand_selection
+from workload import Holder, SharedHost, Worker, count_bytes, expand_selection, group_workers
 
 SCHEDULER_HOSTS = ("scheduler-0", "scheduler-1", "scheduler-2")
 OPERATOR_HOST = "operator"
@@ -31,6 +32,7 @@ STATUS_TIMEOUT_S = 3
 MIN_WINDOW_BYTES = 256 << 10
 RECEIVED_BYTES_PATTERN = re.compile(r'"received_bytes":(\d+)[,}]')
 DEFAULT_OPTIONS = {
+    "agent": "true",
     "binary": str(Path(__file__).resolve().parents[3] / "target" / "release" / "cep"),
     "cache": "",
     "linger": "0",
@@ -48,8 +50,11 @@ class CepAdapter(Adapter):
             raise ValueError(f"unknown options {sorted(unknown_keys)}")
         options = {**DEFAULT_OPTIONS, **context.options}
         self._binary, self._linger = Path(options["binary"]).resolve(), options["linger"]
-        if options["locations"] not in ("true", "false"):
-            raise ValueError(f"expected locations=true or false, got {options['locations']!r}")
+        for key in ("agent", "locations"):
+            if options[key] not in ("true", "false"):
+                raise ValueError(f"expected {key}=true or false, got {options[key]!r}")
+        self._has_agents = options["agent"] == "true"
+        self._racks = {w.id: owner.rack for owner, group in group_workers(workload) for w in group}
         self._has_locations = options["locations"] == "true"
         self._window_share = float(options["window"]) if options["window"] else None
         self._cache_options = ["--cache-size", options["cache"]] if options["cache"] else []
@@ -97,14 +102,18 @@ class CepAdapter(Adapter):
         address = f"{self.context.network.get_address(holder.id)}:{HOLDER_PORT}"
         data_directory = self._get_data_directory(holder.id)
         return [
-            *self._build_location_prefix(holder),
+            *self._build_location_prefix(holder.rack),
             *self._build_command("node", "node", "--data", data_directory, "--listen", address),
             *self._cache_options,
         ]
 
+    def get_shared_host_command(self, host: SharedHost) -> Command | None:
+        command = [*self._build_location_prefix(host.rack), *self._build_command("reader", "agent")]
+        return command if self._has_agents else None
+
     def get_worker_command(self, worker: Worker) -> Command:
         command = [
-            *self._build_location_prefix(worker),
+            *self._build_location_prefix(self._racks[worker.id]),
             *self._build_command("reader", "get", VERSION_NAME),
             *("--selection", self._get_selection_path(worker.id)),
             *("--json", "--linger", self._linger),
@@ -164,9 +173,9 @@ class CepAdapter(Adapter):
     def _build_command(self, role: str, *arguments: str | Path) -> list[str | Path]:
         return [self._binary, "--config", self._config_directory / f"{role}.toml", *arguments]
 
-    def _build_location_prefix(self, node: Holder | Worker) -> list[str]:
+    def _build_location_prefix(self, rack: str | None) -> list[str]:
         """Use the environment variable, which binaries without `--location` ignore."""
-        return ["env", f"CEP_LOCATION={node.rack}"] if node.rack and self._has_locations else []
+        return ["env", f"CEP_LOCATION={rack}"] if rack and self._has_locations else []
 
     def _get_data_directory(self, host: str) -> Path:
         return self.context.get_directory(host) / "data"
