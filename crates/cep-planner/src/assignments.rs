@@ -144,13 +144,13 @@ impl Assignments {
         mut assignment: ActiveAssignment,
         sources: impl IntoIterator<Item = (PeerKey, f64)>,
     ) {
-        let total_bytes = count_bytes(&assignment.pieces);
+        let (total_bytes, job) = (count_bytes(&assignment.pieces), index[key].share);
         self.accounts[key].assigned_bytes += total_bytes;
         let mut duration_s =
             self.accounts[key].assigned_bytes as f64 / network.get_download_rate(key);
         for (source, share) in sources {
             let byte_count = (total_bytes as f64 * share) as u64;
-            let path = network.add_load(now, source, key, byte_count);
+            let path = network.add_load(now, source, (key, job), byte_count);
             assignment.loads.push(Load {
                 source,
                 path,
@@ -158,7 +158,7 @@ impl Assignments {
             });
             if let Some(account) = self.accounts.get_mut(source) {
                 account.children.push(key);
-                duration_s = duration_s.max(network.get_backlog_s(source, key));
+                duration_s = duration_s.max(network.get_backlog_s(source, key, job));
             }
         }
         if assignment.is_cut_through {
@@ -255,19 +255,20 @@ impl Assignments {
     }
 
     /// Attributes each late assignment to the links of locations or to its receiver. One whose
-    /// receiver has not reported since `silent_since`, or whose source reports free capacity, stops
+    /// receiver is silent, or whose source reports free capacity, stops
     /// loading that source, so that a paused or slow receiver leaves no source idle.
-    pub fn attribute_delays(
+    pub fn attribute_delays<'a>(
         &mut self,
         network: &mut Network,
         now: f64,
-        time_scale: &TimeScale,
-        silent_since: f64,
+        get_time_scale: impl Fn(PeerKey) -> &'a TimeScale,
     ) {
-        let stalled_since = now - STALLED_ROUNDS * time_scale.round_s;
         for (key, account) in &mut self.accounts {
             let assignments = account.assignments.iter_mut();
             for assignment in assignments.filter(|assignment| assignment.due_at < now) {
+                let time_scale = get_time_scale(key);
+                let silent_since = now - time_scale.get_silence_s();
+                let stalled_since = now - STALLED_ROUNDS * time_scale.round_s;
                 let reported_at = network.get_download_meter(key).updated_at;
                 let is_silent = reported_at.max(assignment.due_at) < silent_since;
                 let is_late_in_network = network.is_measured

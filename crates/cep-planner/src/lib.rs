@@ -9,7 +9,7 @@
 //! |---|---|
 //! | `cells`, `peers`, `caches`, `sampler`, `settings`, `time_scale` | Masks, identities and the time scale |
 //! | `layout`, `storage`, `sample` | The bytes and the holders of a cell |
-//! | `index`, `network`, `history`, `admission` | Demand and relays; links; a receiver's past sources; the limit of a node's receivers |
+//! | `index`, `jobs`, `network`, `history`, `admission` | Demand and relays; jobs; links; a receiver's past sources; the limit of a node's receivers |
 //! | `flow`, `assignments` | The holders' first copies; the assignments in progress |
 //! | `version`, `state` | All of the above for one term |
 //! | `routing` | The cost model and the budget. It only reads the state |
@@ -26,6 +26,7 @@ mod dispatch;
 mod flow;
 mod history;
 mod index;
+mod jobs;
 mod layout;
 mod network;
 mod peers;

@@ -83,11 +83,32 @@ fn needs_upload(state: &State, region: &Region) -> bool {
         // A stage has whole cells, which costs more than it gains if few of their bytes are needed.
         demand_bytes += request.get_missing_bytes() * f64::from(request.shape.density);
         if request.role != Role::Leaf {
-            supply_bytes +=
-                state.network.get_uplink(waiter.key).bytes_per_s * state.time_scale.time_left_s;
+            supply_bytes += state.network.get_uplink(waiter.key).bytes_per_s
+                * state.get_time_scale(waiter.key).time_left_s;
         }
     }
     demand_bytes > MIN_DEMAND_SHARE * supply_bytes
+}
+
+/// Returns whether the files of `holder` serve a job other than `share` that outlasts an unused stage.
+/// A stage there would take a fair share of the link from a job that has no alternative.
+fn serves_other_job(state: &State, holder: PeerKey, share: Share) -> bool {
+    let children = state.assignments[holder].children.iter();
+    let mut shares = children.map(|&child| state.index[child].share);
+    shares
+        .any(|other| other != share && state.jobs[other].time_scale.time_left_s > UNUSED_TIMEOUT_S)
+}
+
+/// Returns a job that waits for some region of `version` together with others.
+fn sample_job(state: &State, version: VersionId) -> Option<Share> {
+    let mut jobs = state.jobs.iter_active();
+    if let (Some((share, _)), None) = (jobs.next(), jobs.next()) {
+        return Some(share);
+    }
+    let regions = state.sampler.scan(state.index.get_regions(version));
+    let waiter = (regions.take(32 * MAX_REGION_COUNT))
+        .find_map(|region| region.as_ref()?.waiters.workers.get(1));
+    Some(state.index[waiter?.key].share)
 }
 
 /// Returns the share of a worker that waits for some of `masks`.
@@ -100,13 +121,17 @@ fn find_waiting_share(state: &State, version: VersionId, masks: &Masks) -> Optio
 
 /// Returns the bytes that `holder` can send in the remaining time beyond its first copies, if it
 /// should get another stage.
-fn get_spare_bytes(state: &State, holder: PeerKey) -> Option<f64> {
-    let uplink = state.network.get_uplink(holder);
-    let capacity = uplink.bytes_per_s * state.time_scale.time_left_s;
+fn get_spare_bytes(state: &State, share: Share, holder: PeerKey) -> Option<f64> {
+    let (uplink, time_scale) = (
+        state.network.get_uplink(holder),
+        &state.jobs[share].time_scale,
+    );
+    let capacity = uplink.bytes_per_s * time_scale.time_left_s;
     let spare_bytes = capacity - state.get_first_copy_bytes(holder) as f64;
-    let is_idle = uplink.get_backlog_s() < state.time_scale.round_s
+    let is_idle = uplink.get_total_backlog_s() < time_scale.round_s
         && !state.network.is_suspect(state.now, holder)
-        && !state.gates.is_throttled(holder);
+        && !state.gates.is_throttled(holder)
+        && !serves_other_job(state, holder, share);
     (is_idle && spare_bytes >= capacity / 3.0).then_some(spare_bytes)
 }
 
@@ -192,12 +217,16 @@ impl Stages {
 
     /// Splits the hot cells of a version that have too few staged copies among the idle holders.
     pub fn stage_hot_cells(&mut self, state: &mut State, id: VersionId) {
-        if state.time_scale.time_left_s < 8.0 * state.time_scale.round_s {
+        let Some(share) = sample_job(state, id) else {
+            return;
+        };
+        let time_scale = &state.jobs[share].time_scale;
+        if time_scale.time_left_s < 8.0 * time_scale.round_s {
             return;
         }
         let holders = state.peers.list_holders().into_iter();
         let holders: Vec<_> = holders
-            .filter_map(|holder| Some((holder, get_spare_bytes(state, holder)?)))
+            .filter_map(|holder| Some((holder, get_spare_bytes(state, share, holder)?)))
             .collect();
         let found = (!holders.is_empty()).then(|| self.find_hot_cells(state, id));
         let Some((hot_cells, copy_count @ 1..)) = found else {
@@ -479,7 +508,11 @@ impl Stages {
                     !waiters.workers.is_empty() && waiters.counts.select_positive() & cells != 0
                 })
             };
-            if !stage.is_route && state.gates.is_throttled(stage.holder) {
+            let request = stage.peer.and_then(|peer| state.index.get(peer));
+            let is_contended = state.network.is_uplink_saturated(stage.holder)
+                && request
+                    .is_some_and(|request| serves_other_job(state, stage.holder, request.share));
+            if !stage.is_route && (is_contended || state.gates.is_throttled(stage.holder)) {
                 stage.last_used_at = f64::NEG_INFINITY;
             } else if let Some(peer) = stage.peer.filter(|&peer| state.peers.contains(peer))
                 && (!state.assignments[peer].children.is_empty()

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use cep_layout::{PeerId, VersionId};
 use cep_messages::dispatch::{StageCommand, ThrottledSource, WorkerCommand};
+use cep_messages::share::Share;
 use rustc_hash::FxHashMap;
 use slotmap::SecondaryMap;
 
@@ -12,6 +13,7 @@ use crate::assignments::{ActiveAssignment, Assignments};
 use crate::caches::Caches;
 use crate::history::History;
 use crate::index::{DemandIndex, Request, Role};
+use crate::jobs::Jobs;
 use crate::network::{MAX_PRICE, Network};
 use crate::peers::{Peer, PeerKey, Peers};
 use crate::sampler::Sampler;
@@ -23,9 +25,9 @@ use crate::version::Version;
 const MIN_HOLDER_PRICE: f64 = 0.5;
 /// The ratio of a worker's downlink to its uplink at which the uplink has its full price.
 const MAX_ASYMMETRY: f64 = 11.0;
-/// The time without a report after which a peer with work is suspect: in seconds and in rounds.
-const SILENCE_S: f64 = 1.5;
-const SILENCE_ROUNDS: f64 = 4.0;
+/// The round per peer below which no short job makes the periodic work, which visits them all, more
+/// frequent.
+const MIN_ROUND_S_PER_PEER: f64 = 0.001;
 /// One step runs further phases of an update until it has visited this many peers.
 const STEP_VISIT_COUNT: usize = 32_768;
 
@@ -50,7 +52,11 @@ pub struct State {
     pub term: u64,
     pub settings: Settings,
     pub now: f64,
+    /// That of all requests together, for the estimates of shared links. Searches use their job's.
     pub time_scale: TimeScale,
+    /// The round of the periodic work: that of the shortest job, if the leader has the CPU time.
+    pub periodic_round_s: f64,
+    pub jobs: Jobs,
     pub sampler: Sampler,
     pub peers: Peers,
     pub caches: Caches,
@@ -78,6 +84,8 @@ impl State {
             settings,
             now: 0.0,
             time_scale: TimeScale::default(),
+            periodic_round_s: TimeScale::default().round_s,
+            jobs: Jobs::default(),
             sampler: Sampler::new(term),
             peers: Peers::default(),
             caches: Caches::default(),
@@ -118,6 +126,7 @@ impl State {
         self.assignments.add_peer(self.now, key);
         if let Some(mut request) = request {
             request.prefers_caches = self.caches.count_caches(request.version) > 0;
+            self.jobs.add_receiver(key, request.share);
             self.index.add_request(key, request);
             self.histories.insert(key, History::default());
             self.gates.add_receiver(self.now, key, holder);
@@ -132,6 +141,7 @@ impl State {
     pub fn remove_peer(&mut self, key: PeerKey) -> Vec<PeerKey> {
         if self.histories.remove(key).is_some() {
             self.remove_assignments(key, |_| true);
+            self.jobs.remove_receiver(key, self.index[key].share);
             self.index.remove_request(key);
         }
         if self
@@ -183,6 +193,17 @@ impl State {
         &self.versions[&self.index[key].version]
     }
 
+    /// Returns the time scale of the job of the receiver `key`.
+    pub fn get_time_scale(&self, key: PeerKey) -> &TimeScale {
+        &self.jobs[self.index[key].share].time_scale
+    }
+
+    /// Returns the rounds of `key` in which the links from `source` drain the backlogs of its job.
+    pub fn get_backlog_rounds(&self, source: PeerKey, key: PeerKey) -> f64 {
+        let share = self.index[key].share;
+        self.network.get_backlog_s(source, key, share) / self.jobs[share].time_scale.round_s
+    }
+
     /// Returns the throttled nodes as `receiver` is told of them.
     pub fn list_throttled(&self, now: f64, receiver: PeerKey) -> Vec<ThrottledSource> {
         let has_announced = |node| self.get_version(receiver).storage.has_share(node);
@@ -200,27 +221,30 @@ impl State {
     /// Updates the rates, the job's remaining time, the round and the prices. Returns false if the
     /// peers are so many that the update needs a further call.
     pub fn update_estimates(&mut self) -> bool {
-        let silence_s = SILENCE_S.max(SILENCE_ROUNDS * self.time_scale.round_s);
         for _ in 0..STEP_VISIT_COUNT.div_ceil(self.histories.len().max(1)) {
+            let get_time_scale = |key| match self.index.get(key) {
+                Some(request) => &self.jobs[request.share].time_scale,
+                None => &self.time_scale,
+            };
             self.phase = match self.phase {
                 Phase::Priors => {
                     self.update_priors();
                     Phase::Delays
                 }
                 Phase::Delays => {
-                    let (network, silent_since) = (&mut self.network, self.now - silence_s);
-                    self.assignments.attribute_delays(
-                        network,
+                    (self.assignments).attribute_delays(
+                        &mut self.network,
                         self.now,
-                        &self.time_scale,
-                        silent_since,
+                        get_time_scale,
                     );
                     Phase::Links
                 }
                 Phase::Links => Phase::TimeScale {
-                    upload_rate: self
-                        .network
-                        .update_links(self.now, &self.time_scale, silence_s),
+                    upload_rate: self.network.update_links(
+                        self.now,
+                        &self.time_scale,
+                        get_time_scale,
+                    ),
                 },
                 Phase::TimeScale { upload_rate } => {
                     self.update_time_scale(upload_rate);
@@ -232,9 +256,10 @@ impl State {
         false
     }
 
-    /// Returns the total and the missing bytes of each worker that is downloading.
-    fn list_workers(&self) -> Vec<(PeerKey, f64, f64)> {
-        let workers = self.index.iter().filter(|(_, request)| {
+    /// Returns the total and the missing bytes of each of `keys` that is a downloading worker.
+    fn list_workers(&self, keys: impl Iterator<Item = PeerKey>) -> Vec<(PeerKey, f64, f64)> {
+        let requests = keys.map(|key| (key, &self.index[key]));
+        let workers = requests.filter(|(_, request)| {
             request.missing_cell_count > 0
                 && request.role != Role::Stage
                 && !request.is_waiting_for_consumer()
@@ -244,39 +269,7 @@ impl State {
             .collect()
     }
 
-    fn update_priors(&mut self) {
-        let requests = self.index.iter().map(|(_, request)| request);
-        let incomplete = requests.filter(|request| request.missing_cell_count > 0);
-        self.active_versions = incomplete.map(|request| request.version).collect();
-        self.active_versions.sort_unstable();
-        self.active_versions.dedup();
-        self.was_measured = self.network.is_measured;
-        let workers = self.list_workers();
-        if !workers.is_empty() {
-            let mean_bytes =
-                workers.iter().map(|worker| worker.1).sum::<f64>() / workers.len() as f64;
-            self.network
-                .update_priors(workers.iter().map(|worker| worker.0), mean_bytes);
-        }
-    }
-
-    /// Updates the round and the prices. All uplinks together have `upload_rate`.
-    fn update_time_scale(&mut self, upload_rate: f64) {
-        let (workers, old_round_s) = (self.list_workers(), self.time_scale.round_s);
-        let get_first_copy_s = |holder| {
-            (
-                holder,
-                self.get_first_copy_bytes(holder) as f64
-                    / self.network.get_uplink(holder).bytes_per_s,
-            )
-        };
-        let holders: Vec<_> = self
-            .peers
-            .list_holders()
-            .into_iter()
-            .map(get_first_copy_s)
-            .collect();
-        let upload_s = workers.iter().map(|worker| worker.2).sum::<f64>() / upload_rate;
+    fn list_download_times(&self, workers: &[(PeerKey, f64, f64)]) -> Vec<DownloadTime> {
         let times = workers.iter().map(|&(key, total_bytes, missing_bytes)| {
             let rate = self.network.get_download_rate(key);
             DownloadTime {
@@ -288,31 +281,123 @@ impl State {
                     .map_or(f64::INFINITY, |window| window.byte_count as f64 / rate),
             }
         });
-        let source_s = holders
-            .iter()
-            .map(|holder| holder.1)
-            .fold(upload_s, f64::max);
-        self.time_scale
-            .update(&self.settings, &times.collect::<Vec<_>>(), source_s);
-        for (holder, first_copy_s) in holders {
-            let utilization = (first_copy_s / self.time_scale.time_left_s).min(1.0);
+        times.collect()
+    }
+
+    /// Updates the time scale of the job of `key` if it is outdated. A short job cannot wait for a tick.
+    pub fn refresh_job(&mut self, key: PeerKey) {
+        let share = self.index[key].share;
+        if self.jobs[share].is_outdated(self.now) {
+            let workers = self.list_workers(self.jobs[share].receivers.iter().copied());
+            self.update_job(share, &self.list_download_times(&workers));
+        }
+    }
+
+    fn update_job(&mut self, share: Share, times: &[DownloadTime]) {
+        let job = &mut self.jobs[share];
+        job.time_scale.copy_load(&self.time_scale);
+        (job.time_scale).update_round(&self.settings, times, job.source_s);
+        (job.updated_at, job.active_count, job.joined_count) = (self.now, times.len(), 0);
+    }
+
+    fn update_priors(&mut self) {
+        let requests = self.index.iter().map(|(_, request)| request);
+        let incomplete = requests.filter(|request| request.missing_cell_count > 0);
+        self.active_versions = incomplete.map(|request| request.version).collect();
+        self.active_versions.sort_unstable();
+        self.active_versions.dedup();
+        self.was_measured = self.network.is_measured;
+        let workers = self.list_workers(self.index.iter().map(|(key, _)| key));
+        if !workers.is_empty() {
+            let mean_bytes =
+                workers.iter().map(|worker| worker.1).sum::<f64>() / workers.len() as f64;
+            self.network
+                .update_priors(workers.iter().map(|worker| worker.0), mean_bytes);
+        }
+    }
+
+    /// Returns the time that the first copies of `holder` take for each job that it serves. `jobs`
+    /// has the missing bytes of those that are downloading.
+    ///
+    /// The flow knows no jobs. Their backlogs are a few of their rounds, and so about in proportion
+    /// to their remaining times.
+    fn list_first_copy_times(
+        &self,
+        holder: PeerKey,
+        jobs: &FxHashMap<Share, f64>,
+    ) -> Vec<(Share, f64)> {
+        let link = self.network.get_uplink(holder);
+        let total_s = self.get_first_copy_bytes(holder) as f64 / link.bytes_per_s;
+        if jobs.len() == 1 {
+            return jobs.keys().map(|&share| (share, total_s)).collect();
+        }
+        let estimate_time = |share| {
+            let max_s = jobs.get(&share)? / link.get_fair_rate(share);
+            let job_s = total_s * link.get_backlog_s(share) / link.get_total_backlog_s();
+            Some((share, job_s.min(max_s)))
+        };
+        link.iter_shares().filter_map(estimate_time).collect()
+    }
+
+    /// Updates the rounds and the prices. All uplinks together have `upload_rate`.
+    fn update_time_scale(&mut self, upload_rate: f64) {
+        let old_round_s = self.time_scale.round_s;
+        let (mut jobs, mut missing_bytes) = (Vec::new(), FxHashMap::default());
+        for share in self.jobs.list_shares() {
+            let workers = self.list_workers(self.jobs[share].receivers.iter().copied());
+            let byte_count: f64 = workers.iter().map(|worker| worker.2).sum();
+            self.jobs[share].source_s = byte_count / upload_rate;
+            missing_bytes.extend((!workers.is_empty()).then_some((share, byte_count)));
+            jobs.push((share, workers));
+        }
+        let holders = self.peers.list_holders().into_iter();
+        let holders = holders.map(|key| (key, self.list_first_copy_times(key, &missing_bytes)));
+        let holders = Vec::from_iter(holders);
+        let mut source_s = missing_bytes.values().sum::<f64>() / upload_rate;
+        for &(share, first_copy_s) in holders.iter().flat_map(|(_, times)| times) {
+            let job = &mut self.jobs[share];
+            (job.source_s, source_s) = (job.source_s.max(first_copy_s), source_s.max(first_copy_s));
+        }
+        (self.time_scale).update_load(jobs.iter().map(|(_, workers)| workers.len()).sum());
+        let mut all_times = Vec::new();
+        for (share, workers) in &jobs {
+            let times = self.list_download_times(workers);
+            self.update_job(*share, &times);
+            self.update_worker_prices(workers);
+            all_times.extend(times);
+        }
+        (self.time_scale).update_round(&self.settings, &all_times, source_s);
+        let rounds = self
+            .jobs
+            .iter_active()
+            .map(|(_, job)| job.time_scale.round_s);
+        let min_round_s = MIN_ROUND_S_PER_PEER * (holders.len() + self.histories.len()) as f64;
+        self.periodic_round_s =
+            (rounds.fold(f64::INFINITY, f64::min).max(min_round_s)).min(self.time_scale.round_s);
+        for (holder, times) in holders {
+            let get_utilization =
+                |(share, time_s)| time_s / self.jobs[share].time_scale.time_left_s;
+            let utilization = times.into_iter().map(get_utilization).fold(0.0, f64::max);
             self.network.set_price(
                 holder,
-                MIN_HOLDER_PRICE + (MAX_PRICE - MIN_HOLDER_PRICE) * utilization.powi(2),
+                MIN_HOLDER_PRICE + (MAX_PRICE - MIN_HOLDER_PRICE) * utilization.min(1.0).powi(2),
             );
-        }
-        // A worker's pulls wait behind its responses, so relaying over a weak uplink slows its download.
-        // That delays the job only if the download has no slack.
-        for (key, _, missing_bytes) in workers {
-            let rate = self.network.get_download_rate(key);
-            let asymmetry = rate / self.network.get_uplink(key).bytes_per_s / MAX_ASYMMETRY;
-            let urgency = missing_bytes / rate / self.time_scale.time_left_s;
-            let price = MAX_PRICE * asymmetry.min(1.0).powi(2) * urgency.min(1.0).powi(4);
-            self.network.set_price(key, price);
         }
         if !self.was_measured {
             self.assignments
                 .scale_due_times(self.now, self.time_scale.round_s / old_round_s);
+        }
+    }
+
+    /// A worker's pulls wait behind its responses, so relaying over a weak uplink slows its download.
+    /// That delays the job only if the download has no slack.
+    fn update_worker_prices(&mut self, workers: &[(PeerKey, f64, f64)]) {
+        for &(key, _, missing_bytes) in workers {
+            let rate = self.network.get_download_rate(key);
+            let asymmetry = rate / self.network.get_uplink(key).bytes_per_s / MAX_ASYMMETRY;
+            let urgency = missing_bytes / rate / self.get_time_scale(key).time_left_s;
+            let price = MAX_PRICE * asymmetry.min(1.0).powi(2) * urgency.min(1.0).powi(4);
+            self.network.set_price(key, price);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The planner's time scale.
+//! The time scale of a job, and that of all requests together.
 //!
 //! A *round* is a fixed share of the mean download time of the requests. Receivers report once per
 //! round, and every link has a few rounds of work assigned. So the number of messages per request
@@ -26,6 +26,9 @@ const MAX_OVERLOAD_FACTOR: f64 = 6.0;
 const FULL_SEARCH_REQUEST_COUNT: f64 = 1500.0;
 /// The quantile of the requests' remaining times that counts as the job's, to ignore outliers.
 const TIME_LEFT_QUANTILE: f64 = 0.98;
+/// The time without a report after which a peer with work is suspect: in seconds and in rounds.
+const SILENCE_S: f64 = 1.5;
+const SILENCE_ROUNDS: f64 = 4.0;
 
 /// The download time of an incomplete worker at the rate of its link.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +46,7 @@ pub struct TimeScale {
     pub time_left_s: f64,
     /// The mean remaining download time of the incomplete workers.
     pub mean_remaining_s: f64,
-    /// The number of incomplete workers.
+    /// The number of incomplete workers in all jobs.
     pub active_count: usize,
     /// The factor by which rounds are longer because the leader is short of CPU time.
     pub overload_factor: f64,
@@ -80,12 +83,17 @@ impl TimeScale {
         ASSIGNMENT_ROUNDS * self.get_load_factor().powf(0.3) * self.round_s
     }
 
+    /// Returns the time without a report after which a peer with work is suspect.
+    pub fn get_silence_s(&self) -> f64 {
+        SILENCE_S.max(SILENCE_ROUNDS * self.round_s)
+    }
+
     pub fn record_queue_delay(&mut self, delay_s: f64) {
         self.min_queue_delay_s = Some(delay_s.min(self.min_queue_delay_s.unwrap_or(delay_s)));
     }
 
-    /// Updates the job's remaining time and the round. The sources need at least `upload_s`.
-    pub fn update(&mut self, settings: &Settings, workers: &[DownloadTime], upload_s: f64) {
+    /// Updates the load of the leader, which has `active_count` incomplete workers.
+    pub fn update_load(&mut self, active_count: usize) {
         // Longer rounds have fewer assignments, so an overloaded leader loses precision and not
         // throughput.
         let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / self.round_s;
@@ -96,7 +104,16 @@ impl TimeScale {
         };
         self.overload_factor =
             (self.overload_factor * OVERLOAD_GROWTH.powf(exponent)).clamp(1.0, MAX_OVERLOAD_FACTOR);
-        self.active_count = workers.len();
+        self.active_count = active_count;
+    }
+
+    /// Takes the load of the leader from the time scale of all requests.
+    pub fn copy_load(&mut self, cluster: &Self) {
+        (self.active_count, self.overload_factor) = (cluster.active_count, cluster.overload_factor);
+    }
+
+    /// Updates the remaining time and the round of `workers`. Their sources need at least `upload_s`.
+    pub fn update_round(&mut self, settings: &Settings, workers: &[DownloadTime], upload_s: f64) {
         let remaining_times = || workers.iter().map(|worker| worker.remaining_s);
         let Some(download_s) = get_quantile(remaining_times(), TIME_LEFT_QUANTILE) else {
             return;

@@ -149,11 +149,11 @@ impl Dispatcher {
         for key in state.peers.list_holders() {
             self.queue_holder(state.now, key);
         }
-        let reported_before = state.now - state.time_scale.round_s.min(get_max_retry_s(state));
         for (key, request) in state.index.iter() {
             if request.missing_cell_count > 0
                 && state.now >= self.schedules[key].retry_at
-                && state.network.get_download_meter(key).updated_at <= reported_before
+                && state.network.get_download_meter(key).updated_at
+                    <= state.now - get_retry_s(state, key, 1)
             {
                 self.queue_receiver(state.now, key);
             }
@@ -206,7 +206,7 @@ impl Dispatcher {
         let Some((key, draft)) = found else {
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
             schedule.retry_at =
-                state.now + f64::from(schedule.miss_count) / 10.0 * state.time_scale.round_s;
+                state.now + f64::from(schedule.miss_count) / 10.0 * state.periodic_round_s;
             return None;
         };
         schedule.miss_count = 0;
@@ -239,8 +239,7 @@ impl Dispatcher {
             }
             let schedule = &mut self.schedules[key];
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
-            let pause_s = (f64::from(schedule.miss_count) * state.time_scale.round_s)
-                .min(get_max_retry_s(state));
+            let pause_s = get_retry_s(state, key, schedule.miss_count);
             schedule.retry_at =
                 state.now + pause_s.max(state.time_scale.active_count as f64 / MAX_RETRIES_PER_S);
             state.gates.end_search(state.now, key);
@@ -256,7 +255,7 @@ impl Dispatcher {
         let count = state.assignments[key].assignments.len();
         for position in 0..count.min(MAX_ASSIGNMENT_COUNT.saturating_sub(count)) {
             if let Some(draft) = search::search_second_source(state, key, position) {
-                let time = state.now + state.time_scale.round_s;
+                let time = state.now + state.get_time_scale(key).round_s;
                 state.assignments.postpone_sharing(key, position, time);
                 draft.inspect(|draft| self.issue(state, key, draft));
             }
@@ -280,7 +279,7 @@ impl Dispatcher {
     fn issue(&mut self, state: &mut State, key: PeerKey, draft: &Draft) {
         self.outbox.issue(state, key, draft);
         self.waiting.remove(key);
-        if routing::allows_cut_through(state) {
+        if routing::allows_cut_through(state, key) {
             self.offer_source(state, key, draft.pieces[0].region);
         }
     }
@@ -374,8 +373,10 @@ pub fn is_orphan(state: &State, assignment: &ActiveAssignment) -> bool {
     sources.any(|source| !state.peers.contains(source))
 }
 
-fn get_max_retry_s(state: &State) -> f64 {
-    MAX_RETRY_S.max(state.time_scale.round_s / 2.0)
+/// Returns the pause of the receiver `key` after `miss_count` unsuccessful searches.
+fn get_retry_s(state: &State, key: PeerKey, miss_count: u32) -> f64 {
+    let round_s = state.get_time_scale(key).round_s;
+    (f64::from(miss_count) * round_s).min(MAX_RETRY_S.max(round_s / 2.0))
 }
 
 /// Returns whether `key` is idle, has unindexed cells, and may ask no holder for an indexed one.

@@ -86,8 +86,10 @@ impl Outbox {
 
     /// Sends the new assignments and revocations of `key`, or drops them if it has been removed.
     pub fn flush(&mut self, state: &mut State, key: PeerKey) {
-        if let Some((assignments, revocations)) = self.commands.remove(&key) {
-            let report_interval_ms = (state.time_scale.round_s * 1000.0) as u32;
+        if let Some((assignments, revocations)) = self.commands.remove(&key)
+            && state.peers.contains(key)
+        {
+            let report_interval_ms = (state.get_time_scale(key).round_s * 1000.0) as u32;
             let command = WorkerCommand::Assign {
                 assignments,
                 revocations,

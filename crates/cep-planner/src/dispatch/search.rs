@@ -62,8 +62,9 @@ pub fn search_children(
     let (_, entry) = request
         .find_entry(region)
         .filter(|_| request.role != Role::Leaf)?;
-    let offered = entry.held | (entry.assigned * u64::from(routing::allows_cut_through(state)));
-    let backlog_rounds = state.network.get_uplink(relay).get_backlog_s() / state.time_scale.round_s;
+    let offered =
+        entry.held | (entry.assigned * u64::from(routing::allows_cut_through(state, relay)));
+    let uplink = state.network.get_uplink(relay);
     let has_locations = state.network.iter_locations(relay).next().is_some();
     let region = state.index.find_region(request.version, region)?;
     let count = state
@@ -71,16 +72,23 @@ pub fn search_children(
         .scale_search(2 * WAITER_COUNT)
         .min(WAITER_COUNT);
     let count = if has_locations { 8 * count } else { count };
-    let is_admitted = |key, rounds: f64| {
+    let is_admitted = |key, free_rounds: f64| {
         request.role == Role::Stage
-            || rounds > backlog_rounds + routing::get_connection_rounds(state, key, region)
+            || free_rounds > routing::get_connection_rounds(state, key, region)
             || state.histories[key].is_connected(relay)
     };
     let ranked =
         sample_waiters(state, region, count, offered).filter_map(|&Member { key, .. }| {
-            let rounds = get_budget(key).filter(|&rounds| rounds > backlog_rounds)?;
+            let rounds = get_budget(key)?;
+            let new_bytes = routing::get_assignment_bytes(state, key);
+            let delay_s = uplink.get_delay_s(state.index[key].share, new_bytes);
+            let free_rounds = rounds - delay_s / state.get_time_scale(key).round_s;
             let depth = has_locations.then(|| state.network.get_common_depth(key, relay));
-            is_admitted(key, rounds).then_some((depth, rounds, key))
+            (free_rounds > 0.0 && is_admitted(key, free_rounds)).then_some((
+                depth,
+                free_rounds,
+                key,
+            ))
         });
     let best = ranked.max_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
     Some(best?.2)
@@ -172,8 +180,7 @@ fn propose_receiver(
         };
         let budget = Some(Budget::compute(state, waiter.key)).filter(|budget| budget.has_window)?;
         let cells = Some(waiter.cells & cells & !copied).filter(|&cells| cells != 0)?;
-        let surplus = budget.rounds + value
-            - state.network.get_backlog_s(holder, waiter.key) / state.time_scale.round_s;
+        let surplus = budget.rounds + value - state.get_backlog_rounds(holder, waiter.key);
         let relay_value = match request.role {
             Role::Stage => routing::RECOVERY_BUDGET_ROUNDS,
             Role::Relay if is_shared => 2.0 * f64::from(request.shape.density),
@@ -196,7 +203,7 @@ fn propose_receiver(
 /// Returns a second route for the assignment at `position` of `key`, if its sources delay it. The
 /// receiver pulls each block from whichever source is free, so no byte is sent twice.
 pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Option<Option<Draft>> {
-    let (account, round_s) = (&state.assignments[key], state.time_scale.round_s);
+    let (account, round_s) = (&state.assignments[key], state.get_time_scale(key).round_s);
     let assignment = &account.assignments[position];
     let source = Some(assignment.get_source())
         .filter(|&source| state.now >= assignment.share_at && state.peers.contains(source))?;
@@ -204,12 +211,14 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
     let budget_rounds = if is_late
         && !state
             .network
-            .is_downlink_busy(state.now, &state.time_scale, key)
+            .is_downlink_busy(state.now, state.get_time_scale(key), key)
     {
         routing::REPLACEMENT_BUDGET_ROUNDS
     } else {
         // The last assignments of a receiver move to a source that is a round earlier.
-        let source_s = state.network.get_backlog_s(source, key);
+        let source_s = state
+            .network
+            .get_backlog_s(source, key, state.index[key].share);
         let own_s = account.assigned_bytes as f64 / state.network.get_download_rate(key);
         let is_last = state.index[key].open_entries.is_empty()
             && state.now > assignment.issued_at + round_s / 2.0;

@@ -5,6 +5,7 @@ mod meters;
 mod topology;
 
 use cep_messages::dispatch::UploadLoad;
+use cep_messages::share::Share;
 pub use link::{Link, MAX_PRICE};
 pub use meters::{DelayMeter, Observation, UploadMeter};
 use slotmap::SecondaryMap;
@@ -50,6 +51,7 @@ pub struct Path {
     /// The owner of the source's uplink, or the null key.
     pub uplink: PeerKey,
     crossings: SmallVec<[Crossing; 2]>,
+    share: Share,
 }
 
 #[derive(Debug)]
@@ -210,37 +212,60 @@ impl Network {
             .filter(|&(location, _)| self.topology.is_shared(location))
     }
 
-    /// Returns the time in which the links from `source` to `receiver` drain their backlogs.
-    pub fn get_backlog_s(&self, source: PeerKey, receiver: PeerKey) -> f64 {
-        let uplink_s = self.get_uplink(source).get_backlog_s();
+    /// Returns the time in which the links from `source` to `receiver` drain the backlogs of `share`.
+    pub fn get_backlog_s(&self, source: PeerKey, receiver: PeerKey, share: Share) -> f64 {
+        self.get_delay_s(source, receiver, share, 0.0)
+    }
+
+    /// Returns the longest [`Link::get_delay_s`] from `source` to `receiver`.
+    pub fn get_delay_s(
+        &self,
+        source: PeerKey,
+        receiver: PeerKey,
+        share: Share,
+        new_bytes: f64,
+    ) -> f64 {
+        let uplink_s = self.get_uplink(source).get_delay_s(share, new_bytes);
         if !self.topology.has_groups() {
             return uplink_s;
         }
         let links = self.iter_shared_links(source, receiver);
-        links.map(Link::get_backlog_s).fold(uplink_s, f64::max)
+        links
+            .map(|link| link.get_delay_s(share, new_bytes))
+            .fold(uplink_s, f64::max)
     }
 
     /// Adds `byte_count` to the backlogs from `source` to `key`, and returns their links.
-    pub fn add_load(&mut self, now: f64, source: PeerKey, key: PeerKey, byte_count: u64) -> Path {
+    pub fn add_load(
+        &mut self,
+        now: f64,
+        source: PeerKey,
+        (key, share): (PeerKey, Share),
+        byte_count: u64,
+    ) -> Path {
         let Some(uplink) = self.endpoints.get(source).map(|endpoint| endpoint.owner) else {
             return Path::default();
         };
-        if self.endpoints[uplink].uplink.backlog_bytes == 0 {
+        if self.endpoints[uplink].uplink.get_backlog_bytes() == 0 {
             self.meters[uplink].upload.end_idle_time(now);
         }
-        self.endpoints[uplink].uplink.backlog_bytes += byte_count;
+        self.endpoints[uplink].uplink.add_backlog(share, byte_count);
         let crossings = self.iter_crossings(source, key).collect();
-        let path = Path { uplink, crossings };
-        self.update_crossings(&path, |shared| shared.link.backlog_bytes += byte_count);
+        let path = Path {
+            uplink,
+            crossings,
+            share,
+        };
+        self.update_crossings(&path, |shared| shared.link.add_backlog(share, byte_count));
         path
     }
 
     pub fn remove_load(&mut self, path: &Path, byte_count: u64, is_completed: bool) {
         if let Some(endpoint) = self.endpoints.get_mut(path.uplink) {
-            endpoint.uplink.backlog_bytes -= byte_count;
+            endpoint.uplink.remove_backlog(path.share, byte_count);
         }
         self.update_crossings(path, |shared| {
-            shared.link.backlog_bytes -= byte_count;
+            shared.link.remove_backlog(path.share, byte_count);
             shared.completed_bytes += if is_completed { byte_count } else { 0 };
         });
     }
@@ -253,7 +278,7 @@ impl Network {
     /// Removes the uplink from `path`, which has `byte_count` bytes of its backlog.
     pub fn release_uplink(&mut self, path: &mut Path, byte_count: u64) {
         if let Some(endpoint) = self.endpoints.get_mut(std::mem::take(&mut path.uplink)) {
-            endpoint.uplink.backlog_bytes -= byte_count;
+            endpoint.uplink.remove_backlog(path.share, byte_count);
         }
     }
 
@@ -340,15 +365,23 @@ impl Network {
     }
 
     /// Updates every link, and makes the sources suspect that have work and have not reported for
-    /// `silence_s`. Returns the rate of all uplinks together.
-    pub fn update_links(&mut self, now: f64, time_scale: &TimeScale, silence_s: f64) -> f64 {
+    /// the silence of their time scale. Returns the rate of all uplinks together.
+    pub fn update_links<'a>(
+        &mut self,
+        now: f64,
+        time_scale: &TimeScale,
+        get_time_scale: impl Fn(PeerKey) -> &'a TimeScale,
+    ) -> f64 {
         let owners = self.endpoints.iter().filter(|(key, end)| end.owner == *key);
         let mut total_bytes_per_s = 0.0;
         for key in owners.map(|(key, _)| key).collect::<Vec<_>>() {
             self.update_upload_rate(key);
             let download_bytes_per_s = self.get_download_rate(key);
-            let endpoint = &mut self.endpoints[key];
-            if endpoint.uplink.backlog_bytes > 0
+            let (endpoint, silence_s) = (
+                &mut self.endpoints[key],
+                get_time_scale(key).get_silence_s(),
+            );
+            if endpoint.uplink.get_backlog_bytes() > 0
                 && now - self.meters[key].upload.report_expected_since > silence_s
             {
                 endpoint.suspect_until = now + 2.0 * silence_s;

@@ -172,7 +172,7 @@ impl Topology {
                     byte_count: std::mem::take(&mut shared.completed_bytes) as f64,
                     peak_bytes_per_s: None,
                     is_late: std::mem::take(&mut shared.late_bytes) as f64
-                        > LATE_SHARE * shared.link.backlog_bytes as f64,
+                        > LATE_SHARE * shared.link.get_backlog_bytes() as f64,
                 };
                 shared.meter.update(now, 2.0 * round_s, prior, observation);
                 shared.link.bytes_per_s = shared.meter.get_rate(prior);

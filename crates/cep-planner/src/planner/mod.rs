@@ -184,6 +184,8 @@ impl Planner {
         if !self.state.active_versions.contains(&version) {
             self.state.active_versions.push(version);
         }
+        self.state.jobs[self.state.index[key].share].joined_count += 1;
+        self.state.refresh_job(key);
         self.joined_count += 1;
         self.joined_bulk_count += usize::from(!Budget::compute(&self.state, key).is_small);
         if self.joined_count > self.state.time_scale.active_count || self.next_tick_at.is_none() {
@@ -220,10 +222,7 @@ impl Planner {
             self.dispatcher.queue_periodic_searches(state);
         }
         let interval_s = TICK_S
-            .clamp(
-                state.time_scale.round_s / 16.0,
-                state.time_scale.round_s / 2.0,
-            )
+            .clamp(state.periodic_round_s / 16.0, state.periodic_round_s / 2.0)
             .max(TICK_S / 100.0);
         self.next_tick_at = (is_active || !self.stages.is_empty())
             .then(|| now + Duration::from_secs_f64(interval_s));
@@ -243,7 +242,7 @@ impl Planner {
             };
             if version
                 .first_copies
-                .run_step(state.now, state.time_scale.round_s, &inputs)
+                .run_step(state.now, state.periodic_round_s, &inputs)
             {
                 self.flow_queue.push_back(id);
             }

@@ -153,6 +153,7 @@ impl Planner {
             state.index.complete_cells(key, region, cells);
             trim_exclusions(state, key, region);
         }
+        state.refresh_job(key);
         let results = &progress.ended_assignments;
         results
             .iter()
@@ -237,18 +238,18 @@ fn adopt_assignment(
 
 /// Updates the estimates of the links of `key`, which has received `new_bytes` of its selection.
 fn record_rates(state: &mut State, key: PeerKey, progress: &Progress, new_bytes: u64) {
+    let time_scale = &state.jobs[state.index[key].share].time_scale;
     let mut assignments = state.assignments[key].assignments.iter();
     let observation = Observation {
         byte_count: new_bytes as f64 * state.index[key].shape.overhead_factor,
         peak_bytes_per_s: Some(progress.download_bytes_per_s as f64),
-        is_late: assignments.any(|assignment| {
-            assignment.is_late_downstream(state.now, &state.time_scale, &state.network)
-        }),
+        is_late: assignments
+            .any(|assignment| assignment.is_late_downstream(state.now, time_scale, &state.network)),
     };
     let network = &mut state.network;
-    network.record_download(state.now, &state.time_scale, key, observation);
+    network.record_download(state.now, time_scale, key, observation);
     if state.index[key].role != Role::Stage {
-        network.record_upload(state.now, &state.time_scale, key, progress.upload);
+        network.record_upload(state.now, time_scale, key, progress.upload);
     }
 }
 
@@ -292,7 +293,7 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
                 }
                 continue;
             }
-            ShortfallCause::Unready => state.time_scale.round_s.min(HOLDER_EXCLUSION_S),
+            ShortfallCause::Unready => state.get_time_scale(key).round_s.min(HOLDER_EXCLUSION_S),
             ShortfallCause::Exhausted if state.index.get(source).is_none() => HOLDER_EXCLUSION_S,
             ShortfallCause::Exhausted => f64::INFINITY,
         };

@@ -151,7 +151,7 @@ impl Planner {
         let sources = sources.filter(|&source| state.peers.contains(source));
         Some(NodeLoad {
             sent_bytes: meter.load.sent_bytes,
-            assigned_bytes: state.network.get_uplink(key).backlog_bytes,
+            assigned_bytes: state.network.get_uplink(key).get_backlog_bytes(),
             first_copy_bytes: state.get_first_copy_bytes(key),
             upload_bytes_per_s,
             receiver_count: count_distinct(

@@ -42,7 +42,7 @@ impl Budget {
         let (request, account, time_scale) = (
             &state.index[key],
             &state.assignments[key],
-            &state.time_scale,
+            state.get_time_scale(key),
         );
         let rate = state.network.get_download_rate(key);
         let is_stage = request.role == Role::Stage;

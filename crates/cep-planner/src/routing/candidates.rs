@@ -24,7 +24,7 @@ pub struct Candidate {
     pub points: Points,
     pub is_dense: bool,
     pub is_suspect: bool,
-    /// The rounds in which the links from it drain their backlogs. It is infinite without a slot.
+    /// The rounds by which the backlogs of the links from it delay an assignment. It is infinite without a slot.
     pub backlog_rounds: f64,
 }
 

@@ -60,7 +60,7 @@ fn has_free_holder(router: &Router<'_>, region: (RegionId, &Region), cells: Cell
     let mut replicas = router.version.get_replicas(region.0).iter();
     replicas.any(|replica| {
         let uplink = router.network.get_uplink(replica.holder);
-        let backlog_rounds = uplink.get_backlog_s() / router.state.time_scale.round_s;
+        let backlog_rounds = uplink.get_backlog_s(router.request.share) / router.time_scale.round_s;
         let get_value = || get_first_copy_value(router.version, region, cells, uplink.price);
         (replica.intact | replica.damaged) & cells != 0
             && router.request_slot(replica.holder)

@@ -99,7 +99,12 @@ impl Collector<'_> {
         let (router, now) = (self.router, self.state.now);
         let offered = self.cells & cells & router.get_allowed_cells(key, self.id);
         let backlog_s = match router.request_slot(key) {
-            true => router.network.get_backlog_s(key, router.key),
+            true => router.network.get_delay_s(
+                key,
+                router.key,
+                router.request.share,
+                router.assignment_bytes,
+            ),
             false => f64::INFINITY,
         };
         Candidate {
@@ -112,7 +117,7 @@ impl Collector<'_> {
             points: Points::MAX,
             is_dense: true,
             is_suspect: router.network.is_suspect(now, key) || router.history.is_suspect(now, key),
-            backlog_rounds: backlog_s / self.state.time_scale.round_s,
+            backlog_rounds: backlog_s / router.time_scale.round_s,
         }
     }
 
@@ -251,9 +256,12 @@ impl Collector<'_> {
         let is_available = has_quota && usable != 0 && {
             router.add_work(1);
             self.quotas[level] -= usize::from(!is_known && self.lost == 0);
-            let backlog_s = router.network.get_uplink(relay.key).get_backlog_s();
+            let backlog_s = router
+                .network
+                .get_uplink(relay.key)
+                .get_delay_s(router.request.share, router.assignment_bytes);
             let connection_rounds = self.connection_rounds * f64::from(!is_connection_free);
-            backlog_s / self.state.time_scale.round_s + connection_rounds < router.budget.rounds
+            backlog_s / router.time_scale.round_s + connection_rounds < router.budget.rounds
         };
         let has_new_cells = self.cells & relay.cells & !self.result.copies[level].whole != 0;
         if !is_available && !has_new_cells || relay.key == router.key {

@@ -82,7 +82,7 @@ impl Step<'_> {
         let (router, state, region) = (self.router, self.router.state, self.region.1);
         let (uplink, round_s) = (
             state.network.get_uplink(source.key),
-            state.time_scale.round_s,
+            router.time_scale.round_s,
         );
         let target_count = router.count_cells(router.get_target_bytes(source.key));
         let full_count = target_count.min(self.cells.count_ones());
@@ -105,7 +105,17 @@ impl Step<'_> {
         // The receiver's own queue hides one round of a wait.
         let wait_rounds = due_at.map_or(0.0, |due_at| (due_at - state.now) / round_s - 1.0);
         let fragment_share = (1.0 - f64::from(cells.count_ones()) / f64::from(full_count)).max(0.0);
-        let mut cost = (source.backlog_rounds + cell_rounds.min(1.0)).max(wait_rounds) + price;
+        // A job is entitled to its share of a holder for first copies, however many other jobs wait.
+        let entitled_rounds = match is_holder && source.backlog_rounds.is_finite() {
+            true => {
+                (source.backlog_rounds - state.get_backlog_rounds(source.key, router.key))
+                    * (1.0 - duplicate_share)
+            }
+            false => 0.0,
+        };
+        let mut cost = (source.backlog_rounds - entitled_rounds + cell_rounds.min(1.0))
+            .max(wait_rounds)
+            + price;
         cost += 2.0 * OVERHEAD_ROUNDS * fragment_share * queue.len() as f64;
         if is_holder && is_planned {
             let value = get_first_copy_value(router.version, self.region, cells, uplink.price);
@@ -122,7 +132,7 @@ impl Step<'_> {
                 + f64::from(!is_holder)
                 + state.network.get_crossing_price(source.key, router.key)
         } else {
-            cost + cell_rounds
+            cost + entitled_rounds + cell_rounds
         };
         let copy_count = f64::from(region.relays.counts.select_smallest(cells).1 + 1);
         let copy_share = copy_count / (region.relays.len().max(region.waiters.len()) + 1) as f64;
@@ -233,7 +243,7 @@ impl Step<'_> {
             return (held, None);
         }
         let deadline =
-            state.now + MAX_WAIT_S.min((router.budget.rounds + 1.0) * state.time_scale.round_s);
+            state.now + MAX_WAIT_S.min((router.budget.rounds + 1.0) * router.time_scale.round_s);
         let (mut arriving, mut received_at) = (0, 0.0);
         let arrivals = router.iter_arrivals((source.key, index), pending, deadline);
         for (cells, due_at) in arrivals.take(if self.is_first { 1 } else { usize::MAX }) {

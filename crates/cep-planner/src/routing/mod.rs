@@ -15,4 +15,4 @@ pub use chain::{First, find_route};
 pub use cost::{UNPLANNED_SHARE, get_first_copy_value};
 pub use extension::{create_draft, extend_route};
 pub use route::Draft;
-pub use router::{Router, allows_cut_through, get_connection_rounds};
+pub use router::{Router, allows_cut_through, get_assignment_bytes, get_connection_rounds};

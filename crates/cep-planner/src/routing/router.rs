@@ -12,6 +12,7 @@ use crate::index::{EntryIndex, Region, Request};
 use crate::network::Network;
 use crate::peers::PeerKey;
 use crate::state::State;
+use crate::time_scale::TimeScale;
 use crate::version::Version;
 
 /// The number of relays that are compared per level of locations, and of the latest connections.
@@ -24,12 +25,17 @@ pub const MAX_WAIT_S: f64 = 5.0;
 
 /// Returns whether an assignment has enough blocks to be pipelined, and is short enough for a child
 /// to wait for it. An overloaded leader never turns it on, since its searches cost more.
-pub fn allows_cut_through(state: &State) -> bool {
-    let assignment_s = state.time_scale.get_assignment_s();
+pub fn allows_cut_through(state: &State, key: PeerKey) -> bool {
+    let assignment_s = state.get_time_scale(key).get_assignment_s();
     let byte_count =
         assignment_s * state.network.worker_bytes_per_s / state.time_scale.overload_factor;
     byte_count >= state.settings.cut_through_blocks * GROUP_BYTES as f64
         && assignment_s < MAX_WAIT_S
+}
+
+/// Returns the size of an assignment of `key` from a source that is at least as fast.
+pub fn get_assignment_bytes(state: &State, key: PeerKey) -> f64 {
+    state.network.get_download_rate(key) * state.get_time_scale(key).get_assignment_s()
 }
 
 /// Returns the cost of a new connection from `key` to a worker. A region with few relays offers no
@@ -46,7 +52,10 @@ pub struct Router<'a> {
     pub request: &'a Request,
     pub version: &'a Version,
     pub history: &'a History,
+    pub time_scale: &'a TimeScale,
     pub budget: Budget,
+    /// The result of [`get_assignment_bytes`].
+    pub assignment_bytes: f64,
     pub is_replacement: bool,
     pub allows_cut_through: bool,
     /// The work of its searches so far, in examined relays.
@@ -63,9 +72,11 @@ impl<'a> Router<'a> {
             request: &state.index[key],
             version: state.get_version(key),
             history: &state.histories[key],
+            time_scale: state.get_time_scale(key),
             budget,
+            assignment_bytes: get_assignment_bytes(state, key),
             is_replacement: false,
-            allows_cut_through: !budget.is_small && allows_cut_through(state),
+            allows_cut_through: !budget.is_small && allows_cut_through(state, key),
             work_count: Cell::new(0),
         }
     }
@@ -107,7 +118,7 @@ impl<'a> Router<'a> {
         }
         let upload_rate = self.network.get_uplink(source).bytes_per_s;
         let rate = self.network.get_download_rate(self.key).min(upload_rate);
-        rate * self.state.time_scale.get_assignment_s()
+        rate * self.time_scale.get_assignment_s()
     }
 
     pub fn count_cells(&self, byte_count: f64) -> u32 {
@@ -122,7 +133,7 @@ impl<'a> Router<'a> {
         cells: CellMask,
         deadline: f64,
     ) -> impl Iterator<Item = (CellMask, f64)> {
-        let earliest_due_at = self.state.now - LATE_ROUNDS * self.state.time_scale.round_s;
+        let earliest_due_at = self.state.now - LATE_ROUNDS * self.time_scale.round_s;
         let parents = self.state.assignments[relay].assignments.iter();
         parents
             .filter(move |parent| (earliest_due_at..=deadline).contains(&parent.due_at))
