@@ -27,6 +27,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from bound import Bound, compute_bound, compute_floor
+from class_bound import compute_class_bound
 from generate import SCALES, add_rack_arguments, assign_racks, parse_rack_arguments
 from generate_extended import KINDS, build_workload
 from metrics import Metrics, compare_with_bounds, list_small_waits
@@ -35,7 +36,16 @@ from workload import format_workload, load_workload
 
 DIRECTORY = Path(__file__).resolve().parent
 TARGET_DIRECTORY = DIRECTORY.parents[1] / "target"
-GENERATOR_MODULES = ("bound", "family", "generate", "generate_extended", "segments", "workload")
+GENERATOR_MODULES = (
+    "bound",
+    "class_bound",
+    "irregular",
+    "family",
+    "generate",
+    "generate_extended",
+    "segments",
+    "workload",
+)
 # The adapter options of particular workloads, by (adapter, workload kind). See README.md.
 ADAPTER_OPTIONS = {
     ("bittorrent", "hotspot"): [
@@ -87,9 +97,11 @@ def write_workload(cache_directory: Path, case: Case) -> Path:
     if not path.exists():
         workload = build_workload(case.kind, case.scale, case.seed)
         workload = assign_racks(workload, *case.racks) if case.racks else workload
+        floor = compute_floor(workload)
         bounds = {
             "bound": asdict(compute_bound(workload)),
-            "floor": asdict(compute_floor(workload)),
+            "floor": asdict(floor),
+            "class_bound_s": compute_class_bound(workload, floor),
         }
         directory.mkdir(parents=True, exist_ok=True)
         temporary_path = path.with_suffix(f".{os.getpid()}")
@@ -111,7 +123,8 @@ def run_model(system: System, path: Path) -> Metrics:
     run, document = json.loads(output), json.loads(path.read_text())
     bound, floor = Bound(**document["bound"]), Bound(**document["floor"])
     small_waits = list_small_waits(load_workload(path), run.pop("completion_s"))
-    return {**run, **compare_with_bounds(run, bound, floor), "small_waits_s": small_waits}
+    ratios = compare_with_bounds(run, bound, floor, document["class_bound_s"])
+    return {**run, **ratios, "small_waits_s": small_waits}
 
 
 def run_processes(

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Write a workload of any kind as JSON to standard output.
 
-The kinds are those of `generate.py`, `family`, and variants of `mixed` for fault tests.
+The kinds are those of `generate.py`, `family`, `irregular`, and variants of `mixed` with faults.
 """
 
 from __future__ import annotations
@@ -13,6 +13,7 @@ from dataclasses import replace
 
 import family
 import generate
+import irregular
 from generate import SCALES, Scale
 from workload import SMALL_REQUEST_BYTES, Fault, Holder, Worker, Workload
 
@@ -101,13 +102,22 @@ VARIANTS: dict[str, list[Variant]] = {
     "agent-kills": [kill_tenth("host")],
     "all-kills": [kill_host("leader"), kill_tenth("holder"), kill_tenth("worker")],
 }
-KINDS = [*generate.KINDS, "family", "spread-hotspot", "basins-scheduler-pause", *VARIANTS]
+KINDS = [
+    *generate.KINDS,
+    "family",
+    "irregular",
+    "spread-hotspot",
+    "basins-scheduler-pause",
+    *VARIANTS,
+]
 
 
 def build_workload(kind: str, scale_name: str, seed: int) -> Workload:
     """Return the workload of any kind in KINDS, including those of `generate.py`."""
     if kind == "family":
         return family.build_workload(scale_name, seed)
+    if kind == "irregular":
+        return irregular.build_workload(scale_name, seed)
     if kind == "spread-hotspot":
         base, rng = generate.build_workload("hotspot", scale_name, seed), random.Random(seed)
         limit_s = generate.SCALES[scale_name].nominal_s

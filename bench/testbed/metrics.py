@@ -28,7 +28,7 @@ def list_small_waits(workload: Workload, completion_s: dict[str, float]) -> list
     )
 
 
-def compare_with_bounds(run: Metrics, bound: Bound, floor: Bound) -> Metrics:
+def compare_with_bounds(run: Metrics, bound: Bound, floor: Bound, class_bound_s: float) -> Metrics:
     """`run` has `makespan_s`, and the bytes that holders sent and workers and racks received."""
     makespan_s, remote_bytes = run["makespan_s"], bound.rack_remote_bytes
     return {
@@ -37,6 +37,8 @@ def compare_with_bounds(run: Metrics, bound: Bound, floor: Bound) -> Metrics:
         "floor_s": floor.bound_s,
         "ratio": makespan_s and makespan_s / bound.bound_s,
         "floor_ratio": makespan_s and makespan_s / floor.bound_s,
+        "class_bound_s": class_bound_s,
+        "class_ratio": makespan_s and makespan_s / class_bound_s,
         "tight_terms": list_tight_terms(floor),
         "requested_bytes": bound.requested_bytes,
         "unique_bytes": bound.unique_bytes,

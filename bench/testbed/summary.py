@@ -35,6 +35,10 @@ def get_floor_ratio(run: Metrics) -> float:
     return run.get("floor_ratio") or math.inf
 
 
+def get_class_ratio(run: Metrics) -> float:
+    return run.get("class_ratio") or get_floor_ratio(run)
+
+
 def list_values(runs: Iterable[Metrics], key: str) -> list[float]:
     return [run[key] for run in runs if run.get(key) is not None]
 
@@ -42,12 +46,13 @@ def list_values(runs: Iterable[Metrics], key: str) -> list[float]:
 def summarize_runs(runs: list[Metrics]) -> dict[str, str]:
     holder_bound = [run for run in runs if "first_copy" in run.get("tight_terms", ())]
     small_waits = [wait for run in runs for wait in run.get("small_waits_s", ())]
-    worst = sorted(runs, key=get_floor_ratio, reverse=True)[:WORST_RUN_COUNT]
+    worst = sorted(runs, key=get_class_ratio, reverse=True)[:WORST_RUN_COUNT]
     return {
         "runs": str(len(runs)),
         "over floor: p50 / p90 / max": format_percentiles(
             [get_floor_ratio(run) for run in runs], 50, 90, 100
         ),
+        "over class bound": format_percentiles(list(map(get_class_ratio, runs)), 50, 90, 100),
         "over bound": format_percentiles(list_values(runs, "ratio"), 50),
         "holder bytes where tight: p50 / max": format_percentiles(
             list_values(holder_bound, "holder_sent_over_floor"), 50, 100
@@ -57,7 +62,7 @@ def summarize_runs(runs: list[Metrics]) -> dict[str, str]:
         "small wait: p50 / p99": format_percentiles(small_waits, 50, 99),
         "mean wait": format_percentiles(list_values(runs, "mean_wait_s"), 50),
         "CPU": format_percentiles(list_values(runs, "mean_cpu_utilization"), 50),
-        "worst seeds": ", ".join(f"{run['seed']}: {get_floor_ratio(run):.2f}" for run in worst),
+        "worst seeds": ", ".join(f"{run['seed']}: {get_class_ratio(run):.2f}" for run in worst),
     }
 
 

@@ -9,8 +9,8 @@ import pytest
 
 import family
 from bound import compute_bound, compute_floor
+from class_bound import compute_class_bound
 from generate import SCALES, Selection
-from relay_bound import compute_relay_bound
 from segments import HASH_BYTES, LEAF_SHIFT, HolderBytes, Segments
 from workload import Holder, SharedHost, Worker, Workload, expand_selection, format_workload
 
@@ -76,7 +76,8 @@ def test_a_worker_relays_only_what_it_requests() -> None:
     workers.append(Worker("w4", 100_000, 10_000, 0, [[9216, 3072]]))
     workload = Workload("test", 0, 12_288, holders, workers, [])
     assert compute_bound(workload).upload_s < 1
-    assert compute_relay_bound(workload) == pytest.approx(27_648 / 2000)
+    floor = compute_floor(workload)
+    assert compute_class_bound(workload, floor) == pytest.approx(floor.requested_bytes / 2000)
 
 
 @pytest.mark.parametrize("seed", range(12))
