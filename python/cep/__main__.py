@@ -4,7 +4,7 @@ import os
 import signal
 import sys
 
-from cep import _native
+from cep import _launcher, _native
 
 
 def main() -> None:
@@ -12,9 +12,7 @@ def main() -> None:
     # Python's handler would only set a flag, which the command never reads.
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
-    # Unlike `-m cep`, this never imports a module from the working directory.
-    script = "import sys; sys.path[:] = filter(None, sys.path); import cep.__main__ as m; m.main()"
-    status = _native.run_command(["cep", *sys.argv[1:]], sys.executable, ["-c", script])
+    status = _native.run_command(["cep", *sys.argv[1:]], sys.executable, _launcher.ARGUMENTS)
     # The command has flushed its output, and its remaining threads must not see Python finalize.
     os._exit(status)
 

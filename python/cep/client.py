@@ -6,7 +6,7 @@ from collections.abc import Generator, Iterable
 from os.path import expanduser
 from typing import NamedTuple, TypeVar
 
-from cep import _native
+from cep import _launcher, _native
 from cep._arguments import (
     CONFIG_VARIABLE,
     NativePattern,
@@ -129,6 +129,7 @@ class Client:
 
     def _create_binding(self, config: str) -> _native.Client:
         # The JSON form of a filesystem has turned these tuples into lists.
+        _launcher.set_agent_command()
         return _native.Client(config, (*self._peer_settings,), (*self._wait_limits,))
 
     def __getstate__(self) -> dict[str, object]:

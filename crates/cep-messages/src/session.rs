@@ -290,7 +290,11 @@ pub struct AgentRegistration {
 impl AgentRegistration {
     /// Returns the ID that every leader gives to the receiver. Like that of a stage, it is no log index.
     pub fn get_peer(&self) -> PeerId {
-        PeerId(self.id | 1 << 63)
+        Self::derive_peer(self.id)
+    }
+
+    pub fn derive_peer(id: u64) -> PeerId {
+        PeerId(id | 1 << 63)
     }
 }
 

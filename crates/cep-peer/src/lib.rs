@@ -1,5 +1,6 @@
 //! The client of cep: downloads, streams, reads and publications. Applications start with [`Client`].
 
+mod agent;
 mod client;
 mod pool;
 mod publish;
@@ -13,6 +14,7 @@ pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
 pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 pub use cep_messages::publication::PartNumber;
 pub use cep_messages::share::JobName;
+pub use cep_session::agent::{AgentMode, set_agent_command};
 pub use cep_session::{
     ClusterStatus, Error, ErrorKind, LEADER_TIMEOUT, PeerOptions, PeerSettings, ReplicaEntry,
     SchedulerClient, Session, SessionEnd, SessionEvent, WaitLimits, catalog, get_cluster_status,
@@ -30,10 +32,14 @@ pub use transfer::{
     StreamReader, Summary, Transfer, TransferEvent, UnavailableRange, UnavailableRanges,
 };
 
-/// The parts with which a node pulls for its stages, its cache and its copies. Not a stable API.
+/// The parts with which a node or an agent pulls. Not a stable API.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::pool::{Lane, Pool, Refusal, Response, list_sources, order_replicas};
+    pub use crate::agent::protocol as agent_protocol;
+    pub use crate::client::create_direct_fetch;
+    pub use crate::pool::{
+        FetchCounts, Lane, Pool, Refusal, Response, list_sources, order_replicas,
+    };
     pub use crate::pull::Receiver;
     pub use crate::source::select_read_ahead;
     pub use crate::transfer::{Attachment, AttachmentEvent, Holders};

@@ -32,6 +32,12 @@ mod _native {
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
 
+    /// Makes clients start their agent with `program` and `program_arguments`.
+    #[pyfunction]
+    fn set_agent_command(program: OsString, program_arguments: Vec<OsString>) {
+        cep_peer::set_agent_command(program, program_arguments);
+    }
+
     /// Runs the command line `arguments` and returns its exit status. `program` with
     /// `program_arguments` starts another instance of the command.
     #[pyfunction]

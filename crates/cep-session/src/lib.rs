@@ -1,6 +1,7 @@
 //! What nodes and workers share: their error type, their options, and the client of the schedulers.
 
 pub mod address;
+pub mod agent;
 mod blocking;
 pub mod catalog;
 mod error;

@@ -8,6 +8,7 @@ use cep_layout::{Location, parse_size};
 use cep_messages::share::JobName;
 use cep_transport::{AddressError, is_ip_text, resolve_server_address, resolves_to};
 
+use crate::agent::AgentMode;
 use crate::{Error, ErrorKind};
 
 /// Where a peer is and listens, and how fast it may transfer.
@@ -31,6 +32,8 @@ pub struct PeerOptions {
     pub location: Location,
     /// The job of a client's requests and reads. Saturated sources give each job an equal share.
     pub job: JobName,
+    /// Whether a client uses the agent of its host.
+    pub agent: AgentMode,
     /// How long a worker waits for its sources.
     pub wait_limits: WaitLimits,
 }
@@ -90,6 +93,9 @@ impl PeerSettings {
             job: setting("job", &self.job)
                 .parse(str::parse)?
                 .or_else(find_slurm_job)
+                .unwrap_or_default(),
+            agent: setting("agent", &None)
+                .parse(str::parse)?
                 .unwrap_or_default(),
             wait_limits: WaitLimits::default(),
         };

@@ -17,7 +17,7 @@ use cep_messages::cache::{CHUNK_SHIFT, CacheSize, Chunk, Line, get_min_victim_id
 use lru::LruCache;
 use parking_lot::Mutex;
 
-pub use self::blocks::{CachedBlock, encode_block};
+pub use self::blocks::{BlockList, CachedBlock, encode_block};
 pub use self::location::CacheLocation;
 use crate::checksummed_record::{RECORD_HEADER_BYTES, append_record, parse_record};
 use crate::files::ignore_not_found;

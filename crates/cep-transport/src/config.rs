@@ -70,6 +70,10 @@ pub struct Config {
     pub(crate) certificate: String,
     /// The key of `certificate`, in PEM.
     pub(crate) private_key: String,
+    /// The name or number of the account whose agent this host's tasks use, before one of their own user.
+    /// They give it their credential, and trust the bytes that it has verified.
+    #[serde(default)]
+    pub agent_user: Option<String>,
     /// Every scheduler replica.
     pub schedulers: Vec<SchedulerAddress>,
 }
@@ -98,7 +102,7 @@ impl Config {
     }
 
     /// Returns the content of the configuration file, including the private key.
-    fn to_toml(&self) -> String {
+    pub fn to_toml(&self) -> String {
         toml::to_string_pretty(self).expect("every field has a TOML representation")
     }
 
@@ -132,7 +136,8 @@ impl Config {
             .map_err(ConfigError::from_field("certificate"))
     }
 
-    fn validate(&self) -> Result<(), ConfigError> {
+    /// Checks what decoding does not.
+    pub fn validate(&self) -> Result<(), ConfigError> {
         if self.format_version != FORMAT_VERSION {
             return Err(ConfigError::UnsupportedVersion(self.format_version));
         }

@@ -167,6 +167,7 @@ impl Authority {
             authority: self.certificate.clone(),
             certificate: parameters.signed_by(&key, &self.issuer)?.pem(),
             private_key: key.serialize_pem(),
+            agent_user: None,
             schedulers: self.schedulers.clone(),
         })
     }

@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::{Error, SharedStream};
@@ -239,6 +239,36 @@ impl<S: AsyncWrite + Unpin> FrameWriter<S> {
             }
         }
     }
+}
+
+/// Returns a frame up to its payload of `payload_length` bytes, for a writer that has no [`FrameWriter`].
+pub fn encode_frame<T: Serialize>(message: &T, payload_length: u32) -> Vec<u8> {
+    let mut frame = vec![0; HEADER_BYTES];
+    cep_messages::encode_into(message, &mut frame);
+    let message_length = (frame.len() - HEADER_BYTES) as u32;
+    let mut header = &mut frame[..];
+    header.put_u32_le(message_length);
+    header.put_u32_le(payload_length);
+    frame
+}
+
+/// Reads a frame of at most `limit` bytes from a blocking `stream` into `buffer`, which only grows.
+/// Returns its message and its payload.
+pub fn read_frame_blocking<'a, T: Deserialize<'a>>(
+    mut stream: impl std::io::Read,
+    buffer: &'a mut Vec<u8>,
+    limit: usize,
+) -> Result<(T, &'a [u8]), Error> {
+    let mut header = [0; HEADER_BYTES];
+    stream.read_exact(&mut header)?;
+    let mut header = &header[..];
+    let (message_length, payload_length) =
+        (header.get_u32_le() as usize, header.get_u32_le() as usize);
+    let length = check_frame_length(message_length, payload_length, limit)?;
+    buffer.resize(length.max(buffer.len()), 0);
+    stream.read_exact(&mut buffer[..length])?;
+    let (message, payload) = buffer[..length].split_at(message_length);
+    Ok((cep_messages::decode(message)?, payload))
 }
 
 /// Returns the sum of both lengths if it is within `limit` and fits the header.

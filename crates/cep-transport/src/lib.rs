@@ -36,7 +36,7 @@ pub use connect::open_socket;
 pub use credential_clock::CredentialClock;
 pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service};
 pub use error::Error;
-pub use frame::{FrameReader, FrameWriter};
+pub use frame::{FrameReader, FrameWriter, encode_frame, read_frame_blocking};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
 pub use identity::{Identity, Role, validate_name};
 pub use listener::{bind_listener, get_descriptor_limit, raise_descriptor_limit};

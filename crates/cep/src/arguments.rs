@@ -94,6 +94,15 @@ impl PeerArguments {
         }
     }
 
+    /// Like [`Self::resolve_options`], for a server. A service manager restarts one whose interface or name
+    /// appears later, unless it exits with 2.
+    pub fn resolve_server_options(&self) -> Result<PeerOptions, cep_peer::Error> {
+        self.resolve_options().map_err(|error| match error.kind() {
+            cep_peer::ErrorKind::NotFound => cep_peer::Error::retry(error),
+            _ => error,
+        })
+    }
+
     /// Returns the options, with those that are absent taken from the environment.
     pub fn resolve_options(&self) -> Result<PeerOptions, cep_peer::Error> {
         self.resolve_job_options(None)
@@ -117,6 +126,16 @@ impl PeerArguments {
             ..options
         })
     }
+}
+
+/// Without the alias, clap would take `Option<Option<u64>>` for an option whose value may be omitted.
+pub type OptionalSize = Option<u64>;
+
+/// An empty environment variable counts as unset.
+pub fn parse_optional_size(text: &str) -> Result<OptionalSize> {
+    Ok((!text.is_empty())
+        .then(|| cep_layout::parse_size(text))
+        .transpose()?)
 }
 
 /// Parses a duration such as `30s`, `1.5h` or `2m 30s`. A bare number counts seconds.

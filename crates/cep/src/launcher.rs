@@ -19,6 +19,19 @@ pub enum Launcher {
 }
 
 impl Launcher {
+    /// Makes the clients of this process start their agent in this way.
+    pub fn set_agent_command(&self) {
+        match self.clone() {
+            // This is the running program even if its file has been replaced.
+            Self::CurrentExecutable => {
+                cep_peer::set_agent_command("/proc/self/exe".into(), Vec::new())
+            }
+            Self::Embedded { program, arguments } => {
+                cep_peer::set_agent_command(program, arguments)
+            }
+        }
+    }
+
     /// Returns a command that runs `cep` with the arguments that the caller appends.
     pub(crate) fn build_command(&self) -> io::Result<Command> {
         match self {

@@ -26,6 +26,8 @@ const PARENT_VARIABLE: &str = "CEP_EXIT_WITH_PARENT";
 const THREAD_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
 /// With one thread per core, a few hundred nodes on one host would exhaust its thread IDs.
 const MAX_NODE_THREAD_COUNT: usize = 8;
+/// An agent needs about one thread for each GB/s that it pulls, and one for each 5 GB/s that it delivers.
+const MAX_AGENT_THREAD_COUNT: usize = 16;
 /// A blocked file system keeps up to 256 threads per version and device, and all together up to
 /// 2,048 more. The others need theirs.
 const MAX_NODE_BLOCKING_THREAD_COUNT: usize = 8192;
@@ -147,6 +149,15 @@ pub fn run_node(node: impl Future<Output = Result<()>>) -> Result<()> {
     builder.max_blocking_threads(MAX_NODE_BLOCKING_THREAD_COUNT);
     // A read from the page cache may use a worker thread only if another one remains.
     run_server(builder, count_cores().clamp(2, MAX_NODE_THREAD_COUNT), node)
+}
+
+/// Runs `agent` as a server with at most [`MAX_AGENT_THREAD_COUNT`] worker threads.
+pub fn run_agent(agent: impl Future<Output = Result<()>>) -> Result<()> {
+    run_server(
+        Builder::new_multi_thread(),
+        count_cores().min(MAX_AGENT_THREAD_COUNT),
+        agent,
+    )
 }
 
 fn count_cores() -> usize {

@@ -195,10 +195,10 @@ impl AvailabilityWatch {
         self.started_at += pause;
     }
 
-    /// Another process has been watching. Positions that this watch finds unsupported at its start count
+    /// Another process has been watching until `now`. Positions that this watch finds unsupported at its start count
     /// as such from `credit` before its first update, so a change of the watcher does not delay a report.
-    pub fn add_credit(&mut self, credit: Duration) {
-        self.credit += credit;
+    pub fn add_credit(&mut self, now: Duration, credit: Duration) {
+        (self.started_at, self.credit) = (now, credit);
     }
 
     pub fn get_verdict(&self) -> &Verdict {

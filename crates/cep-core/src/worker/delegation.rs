@@ -37,8 +37,8 @@ impl Worker {
     pub fn end_delegation(&mut self, now: Duration, doubt: Duration) {
         if self.delegation.take().is_some() {
             self.leader = LeaderView::new(now);
-            self.first_ping_at = (!doubt.is_zero()).then_some(now).or(self.first_ping_at);
-            self.watch.add_credit(doubt);
+            self.first_ping_at = Some(now);
+            self.watch.add_credit(now, doubt);
             self.reporter.set_attached(false);
         }
     }

@@ -71,6 +71,19 @@ impl Worker {
         self.may_pull = true;
     }
 
+    /// Gives up every missing position, so that no child waits for it. Nothing more may be pulled.
+    pub fn clear_demand(&mut self) {
+        for range in self.coverage.get_missing() {
+            self.coverage.resolve(range);
+        }
+        self.relay_revision += 1;
+    }
+
+    /// Returns whether the cache has every selected leaf that is not missing.
+    pub fn is_cached_or_missing(&self) -> bool {
+        (self.demand.as_ref()).is_some_and(|state| state.dormant.is_empty())
+    }
+
     /// Limits the outstanding pulls to the memory that the tasks have left.
     pub fn set_free_bytes(&mut self, byte_count: u64) {
         let state = self.demand.get_or_insert_default();

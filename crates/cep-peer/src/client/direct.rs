@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cep_core::source_choice::SILENCE_TIMEOUT;
-use cep_layout::{Extent, Hash, LEAF_BYTES, RangeSet};
+use cep_core::source_choice::{SILENCE_TIMEOUT, Source};
+use cep_layout::{Extent, Hash, LEAF_BYTES, RangeSet, VersionId};
 use cep_messages::pull::{BlockOutcome, BlockRequest, Pull};
 use cep_messages::share::Share;
 use cep_proof::{Anchors, Block, ProofError, Tree, get_leaf_bytes};
@@ -20,6 +20,8 @@ use super::buffers::BufferCache;
 use super::locations::LocatedSegment;
 use super::packed::{FileSelection, LocatedRead};
 use super::statistics::SharedStatistics;
+use crate::agent::AgentReads;
+use crate::agent::protocol::ReadRequest;
 use crate::pool::{Fetch, Lane, Pool, Refusal, order_replicas};
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
@@ -104,9 +106,10 @@ impl<'a> DirectFetch<'a> {
         })
     }
 
-    /// Makes one attempt for each missing block, and returns whether none remains. Cancel-safe.
+    /// Makes one attempt for each missing block, through `agent` if that works, and returns whether none remains. Cancel-safe.
     pub async fn fetch_missing(
         &mut self,
+        agent: Option<&AgentReads>,
         pool: &Pool,
         share: Share,
         statistics: &SharedStatistics,
@@ -116,7 +119,15 @@ impl<'a> DirectFetch<'a> {
             if self.outcomes[index] != Some(Ok(())) {
                 let file = &files[block.file_index];
                 fetches.push(async move {
-                    let mut fetch = create_fetch(pool, share, file, block);
+                    if let Some(agent) = agent
+                        && let Some(result) =
+                            read_from_agent(agent, share, file, block, statistics).await
+                    {
+                        return (index, result);
+                    }
+                    let (version, request) = (file.location.version, block.request.clone());
+                    let mut fetch =
+                        create_direct_fetch(pool, share, version, &block.segment.sources, request);
                     let result = fetch_block(pool, &mut fetch, file, block).await;
                     statistics.lock().record_direct_pulls(fetch.counts);
                     (index, result)
@@ -234,20 +245,54 @@ fn split_leaves(leaves: &RangeSet, line_leaf_count: u64) -> Vec<RangeSet> {
     blocks
 }
 
-fn create_fetch(
+/// Returns the fetch of one `block` of a direct read from the holders `sources`.
+pub fn create_direct_fetch(
     pool: &Pool,
     share: Share,
-    file: &FileSelection,
-    block: &PlannedBlock<'_>,
+    version: VersionId,
+    sources: &[Source],
+    block: BlockRequest,
 ) -> Fetch {
+    let sources = order_replicas(sources, &block);
     let pull = Pull {
         share,
         is_optional: true,
         is_referable: true,
-        ..Pull::new(file.location.version, vec![block.request.clone()])
+        ..Pull::new(version, vec![block])
     };
-    let sources = order_replicas(&block.segment.sources, &block.request);
     pool.create_fetch(Lane::Direct, pull, sources.take(MAX_REPLICA_COUNT))
+}
+
+/// Returns what `agent` has got for `block`, or none if it has failed.
+async fn read_from_agent(
+    agent: &AgentReads,
+    share: Share,
+    file: &FileSelection,
+    block: &PlannedBlock<'_>,
+    statistics: &SharedStatistics,
+) -> Option<Result<BlockData, Refusal>> {
+    let (LocatedSegment { record, sources }, leaves) = (block.segment, &block.request.leaves);
+    let build_request = |id| ReadRequest {
+        id,
+        version: file.location.version,
+        segment: record.clone(),
+        holders: Vec::from_iter(
+            sources
+                .iter()
+                .filter_map(|it| Some((it.holder?, it.address))),
+        ),
+        leaves: leaves.clone(),
+        job: share.job,
+    };
+    let (reply, bytes) = agent.read_block(build_request).await?;
+    statistics.lock().record_direct_pulls(reply.counts);
+    let offsets = Tree::new(&record.extent).get_offsets(leaves);
+    match reply.result {
+        Ok(()) => {
+            (bytes.len() as u64 == offsets.count()).then_some(Ok(BlockData { offsets, bytes }))
+        }
+        Err(refusal) => Some(Err(refusal)),
+    }
 }
 
 /// Returns the first response of `fetch` that has all of `block`, and is intact.

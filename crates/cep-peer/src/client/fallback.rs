@@ -44,7 +44,7 @@ impl ClientState {
                         let plan = || DirectFetch::plan(&self.buffers, &files);
                         if let Some(fetch) = fetch.get_or_insert_with(plan)
                             && fetch
-                                .fetch_missing(&self.pool, self.share, &self.statistics)
+                                .fetch_missing(None, &self.pool, self.share, &self.statistics)
                                 .await
                         {
                             return;

@@ -24,15 +24,17 @@ use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
 use cep_messages::share::Share;
 use cep_session::{Error, PeerOptions, SchedulerClient, catalog, resume_panic};
-use cep_transport::{Config, Endpoint, RateLimiter, Role};
+use cep_transport::{Config, RateLimiter, Role};
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, StreamExt};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::agent::AgentReads;
 use crate::pool::Pool;
 use crate::transfer::PriorWait;
 use crate::{Destination, GetRequest, PublishOptions, PublishSummary, Query, Summary, Transfer};
 use buffers::BufferCache;
+pub use direct::create_direct_fetch;
 pub use error::ClientError;
 use locations::Locations;
 use losses::Losses;
@@ -76,6 +78,7 @@ struct ClientState {
     locations: Locations,
     losses: Losses,
     pool: Pool,
+    agent_reads: Option<AgentReads>,
     buffers: BufferCache,
     /// Limits the direct reads. Each scheduled request has a limiter of its own.
     download_limiter: RateLimiter,
@@ -96,14 +99,14 @@ impl Client {
 
     /// Like [`Self::new`]. `peer` applies to each scheduled request, which relays while it runs.
     pub fn with_peer_options(config: Config, peer: PeerOptions) -> Result<Self, ClientError> {
-        let endpoint = Endpoint::new(&config).map_err(Error::other)?;
-        let share = Share::new(endpoint.identity().get_owner(), &peer.job);
-        let scheduler = SchedulerClient::with_endpoint(&config, endpoint);
+        let scheduler = SchedulerClient::for_task(&config, &peer)?;
+        let share = Share::new(scheduler.endpoint().identity().get_owner(), &peer.job);
         let pool = Pool::get_shared(&config, &scheduler);
         let statistics = SharedStatistics::default();
         Ok(Self(Arc::new(ClientState {
             locations: Locations::new(scheduler.clone()),
             losses: Losses::default(),
+            agent_reads: scheduler.get_agent().cloned().map(AgentReads::new),
             buffers: BufferCache::default(),
             download_limiter: RateLimiter::new(peer.download_limit),
             scheduled: ScheduledReader::new(

@@ -191,7 +191,12 @@ impl ClientState {
         let mut direct_bytes = 0;
         if let Some(mut fetch) = DirectFetch::plan(&self.buffers, &files) {
             fetch
-                .fetch_missing(&self.pool, self.share, &self.statistics)
+                .fetch_missing(
+                    self.agent_reads.as_ref(),
+                    &self.pool,
+                    self.share,
+                    &self.statistics,
+                )
                 .await;
             direct_bytes = take_received(fetch, &mut pending, &mut results);
         }

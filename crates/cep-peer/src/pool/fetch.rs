@@ -17,7 +17,7 @@ use super::driver::Driver;
 use super::request::{Event, Lane, Request, Response, Route};
 
 /// Why a fetch has no response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Refusal {
     /// The remaining sources are busy.
     Busy,
@@ -28,7 +28,7 @@ pub enum Refusal {
 }
 
 /// What the sources of a fetch have sent. Pulls that were merged count for one of their fetches.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct FetchCounts {
     pub answered_pull_count: u64,
     pub busy_pull_count: u64,

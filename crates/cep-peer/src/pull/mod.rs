@@ -3,6 +3,7 @@
 //! Whichever task has an event applies it under one lock and routes the resulting actions, so a
 //! response leads to the next pull without a detour through another task.
 
+mod agent;
 mod sources;
 mod storing;
 
@@ -67,6 +68,9 @@ pub struct Receiver {
     writes: TaskTracker,
     /// Signalled when the reader of a stream has reached its end.
     pub stream_consumed: Notify,
+    /// Signalled when an agent may have to be told what the request needs.
+    pub(crate) demand_changed: Notify,
+    agent_bytes: AtomicU64,
     change: Notify,
     events: mpsc::UnboundedSender<ReceiverEvent>,
     received_bytes: AtomicU64,
@@ -136,6 +140,8 @@ impl Receiver {
             jobs: JobQueue::new(&runtime),
             writes: TaskTracker::new(),
             stream_consumed: Notify::new(),
+            demand_changed: Notify::new(),
+            agent_bytes: AtomicU64::new(0),
             runtime,
             change: Notify::new(),
             events,

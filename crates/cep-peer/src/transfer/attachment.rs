@@ -8,10 +8,13 @@ use cep_messages::dispatch::WorkerCommand;
 use cep_messages::session::{Registration, Report};
 use cep_server::RangeServer;
 use cep_server::RelayOrigin;
-use cep_session::{Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
+use cep_session::{
+    Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog, resume_panic,
+};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::delegation::Independence;
 use super::holders::HeldSegments;
 use super::{Holders, ResolvedQuery};
 use crate::pull::{Receiver, ReceiverEvent};
@@ -41,6 +44,8 @@ pub struct Attachment {
     server: Option<RangeServer>,
     selection: Arc<Selection>,
     refresh: JoinSet<Option<RecordPage>>,
+    /// Has a task while an agent pulls for the request.
+    pub(super) delegation: JoinSet<Independence>,
 }
 
 impl Attachment {
@@ -60,6 +65,7 @@ impl Attachment {
             selection: query.layout.selection().clone(),
             holders: query.holders.clone(),
             refresh: JoinSet::new(),
+            delegation: JoinSet::new(),
             held_segments: HeldSegments::default(),
             is_unrelayed: false,
         };
@@ -83,6 +89,12 @@ impl Attachment {
                 event = self.session.next_event() => self.handle_session_event(event),
                 Some(records) = self.refresh.join_next() => {
                     records.ok().flatten().map(|records| self.update_holders(records))
+                }
+                Some(result) = self.delegation.join_next() => {
+                    let (registration, server) = resume_panic(result).await;
+                    self.server = server;
+                    self.session.replace_registration(Registration::Worker(registration));
+                    self.handle_session_event(SessionEvent::Detached)
                 }
                 () = tokio::time::sleep_until(self.receiver.poll_timeout().into()) => {
                     self.receiver.update(|worker, _| {

@@ -758,6 +758,7 @@ impl Driver {
 
     fn update_summary(&mut self) -> Summary {
         self.summary.report_state = self.get_report_state();
+        self.summary.agent_bytes = self.attachment.receiver.get_agent_bytes();
         self.summary.is_unrelayed = self.attachment.is_unrelayed;
         (self.summary.received_bytes, self.summary.relayed_bytes) =
             self.attachment.receiver.get_received_bytes();

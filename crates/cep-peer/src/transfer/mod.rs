@@ -1,6 +1,7 @@
 //! One request from submission to output, and the relaying that goes with it.
 
 mod attachment;
+mod delegation;
 mod driver;
 mod holders;
 mod request;
@@ -132,7 +133,8 @@ impl Transfer {
     /// Like [`Self::start`], and records for [`Query::has_state`] that the caller has checked the
     /// `titles` of its selection file.
     pub fn start_with_titles(config: &Config, request: GetRequest, titles: Vec<String>) -> Self {
-        let client = (request.check_window()).and_then(|()| SchedulerClient::new(config));
+        let client = (request.check_window())
+            .and_then(|()| SchedulerClient::for_task(config, &request.peer));
         let client = client.map(|client| (client.clone(), Pool::get_shared(config, &client)));
         Self::spawn(
             client,

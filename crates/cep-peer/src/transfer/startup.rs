@@ -12,6 +12,7 @@ use cep_messages::share::Share;
 use cep_proof::get_covering_leaves;
 use cep_server::RangeServer;
 use cep_session::address::{bind_worker_listener, find_advertised_ip};
+use cep_session::agent::AgentService;
 use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient};
 use cep_store::worker::{
     Cancellation, OutputForm, OutputLock, StoredRequest, WorkerStore, get_state_directory,
@@ -20,9 +21,11 @@ use cep_transport::executor::Executor;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::delegation::run_delegation;
 use super::holders::HeldSegments;
 use super::waiting::LeaderWait;
 use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell};
+use crate::agent::{DELEGATED_WINDOW_BYTES, Feed};
 use crate::pool::Pool;
 use crate::pull::Receiver;
 
@@ -101,7 +104,20 @@ pub(super) async fn start(
         }
         Destination::Memory | Destination::Stream(_) => (false, None, None),
     };
-    let runtime = select_runtime(layout.requested_bytes());
+    // Without a leader, an agent could not know the holders that an earlier run has saved.
+    let mut delegation = None;
+    if let Some(agent) = client.get_agent().filter(|_| has_leader) {
+        let connection = agent.connect(AgentService::Subscription).await;
+        delegation = connection.map(|connection| (agent.clone(), connection));
+    }
+    let is_delegated = delegation.is_some();
+    if !is_delegated {
+        client.leave_agent();
+    }
+    let runtime = match is_delegated {
+        true => Handle::current(),
+        false => select_runtime(layout.requested_bytes()),
+    };
     let (receiver, events) = Receiver::new(
         layout.clone(),
         store.clone(),
@@ -111,17 +127,28 @@ pub(super) async fn start(
         Share::new(endpoint.identity().get_owner(), &request.peer.job),
         wait.get_waited(),
     );
-    receiver.update(|worker, _| match &request.destination {
-        Destination::Stream(options) => {
-            worker.start_stream(options.window_bytes);
-            worker.set_consumer_busy(true);
+    let window_bytes = match &request.destination {
+        Destination::Stream(options) => Some(options.window_bytes),
+        Destination::Path { .. } | Destination::Memory => None,
+    };
+    receiver.update(|worker, _| {
+        let mut max_window_bytes = u64::MAX;
+        if is_delegated {
+            worker.delegate();
+            max_window_bytes = DELEGATED_WINDOW_BYTES;
         }
-        _ => declare_resumed_leaves(worker, &store, &layout),
+        match window_bytes {
+            Some(window_bytes) => {
+                worker.start_stream(window_bytes.min(max_window_bytes));
+                worker.set_consumer_busy(true);
+            }
+            None => declare_resumed_leaves(worker, &store, &layout),
+        }
     });
     let (mut server, mut address) = (None, None);
     // The address to advertise is that of the connection to a leader.
     let mut advertised_ip = None;
-    if has_leader && !request.peer.no_relay {
+    if has_leader && !request.peer.no_relay && !is_delegated {
         let lookup = find_advertised_ip(&startup_client, &request.peer);
         let limit = was_acknowledged.then_some(RERUN_TIMEOUT);
         advertised_ip = match wait.wait_for_call(limit_call(&client, lookup, limit)).await {
@@ -137,16 +164,36 @@ pub(super) async fn start(
         address = Some(advertised_address);
         server = Some(relay_server);
     }
-    let registration = Registration::Worker(WorkerRegistration {
+    let registration = WorkerRegistration {
         request: request_id,
         version: layout.version().id,
         selection: layout.selection().clone(),
         address,
         job: request.peer.job.clone(),
-        is_delegated: false,
-    });
+        is_delegated,
+    };
     let client = client.with_location(request.peer.location.clone());
-    let mut attachment = Attachment::new(client, registration, &query, (receiver, events), server);
+    let mut attachment = Attachment::new(
+        client.clone(),
+        Registration::Worker(registration.clone()),
+        &query,
+        (receiver, events),
+        server,
+    );
+    if let Some((agent, connection)) = delegation {
+        let feed = Feed {
+            agent,
+            receiver: attachment.receiver.clone(),
+            store: store.clone(),
+            holders: query.holders,
+            job: request.peer.job.clone(),
+            download_limit: request.peer.download_limit,
+            window_bytes,
+            waited: wait.get_waited(),
+        };
+        let peer = request.peer.clone();
+        (attachment.delegation).spawn(run_delegation(feed, connection, client, registration, peer));
+    }
     if let Some(saved) = saved_segments {
         attachment.add_holders(&saved.replace_holders(layout.segments()));
     }

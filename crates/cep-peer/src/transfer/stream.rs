@@ -141,8 +141,13 @@ fn take_block(receiver: &Arc<Receiver>, store: &WorkerStore) -> Result<Option<By
     let block = store.read_window(offsets.clone());
     let block = block.map_err(|error| Error::failed("read the window of the stream", error))?;
     receiver.update(|worker, now| {
+        let get_end = |worker: &Worker| worker.get_admitted_offsets().map(|offsets| offsets.end);
+        let old_end = get_end(worker);
         worker.handle_consumption(now, offsets.end);
         worker.set_consumer_busy(true);
+        if get_end(worker) != old_end {
+            receiver.demand_changed.notify_one();
+        }
     });
     let retained_offset = receiver.inspect(Worker::get_retained_offset);
     if retained_offset > old_offset {

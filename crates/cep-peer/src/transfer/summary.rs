@@ -88,6 +88,8 @@ pub struct Summary {
     pub received_bytes: u64,
     /// Those of `received_bytes` that came from workers and stages, and not from published files.
     pub relayed_bytes: u64,
+    /// Those of `received_bytes` that came from the agent of this host.
+    pub agent_bytes: u64,
     /// The bytes of earlier runs that have passed verification.
     pub resumed_bytes: u64,
     /// The bytes that survive a power loss. A stream has none.

@@ -53,6 +53,8 @@ pub struct ReplicaAddresses {
     endpoint: Endpoint,
     configured: Vec<SchedulerAddress>,
     known_epoch: KnownEpoch,
+    /// Notified when the clients must stop using the link through their agent.
+    pub(super) agent_departure: tokio::sync::Notify,
     /// The latest announcement of each replica.
     announcements: watch::Sender<Vec<Leadership>>,
     /// For each replica, the start of the first attempt since its last direct connection.
@@ -70,6 +72,7 @@ impl ReplicaAddresses {
         Self {
             endpoint,
             known_epoch: KnownEpoch::default(),
+            agent_departure: Default::default(),
             announcements: watch::Sender::new(vec![Leadership::default(); configured.len()]),
             unreachable_since: Mutex::new(vec![None; configured.len()]),
             was_tunneled: Mutex::new(vec![false; configured.len()]),

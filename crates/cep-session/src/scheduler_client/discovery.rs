@@ -13,14 +13,28 @@ use tokio::time::{Instant, sleep_until};
 use super::addresses::ReplicaAddresses;
 use super::link::{Link, run_link};
 use super::locator::{Announcement, Locator};
+use super::proxy::follow_agent;
 use crate::Error;
+use crate::agent::Agent;
 
 /// A link to the serving leader of one term.
 pub(super) struct LeaderLink {
     pub link: Arc<Link>,
     pub epoch: Epoch,
-    term: u64,
+    pub term: u64,
     pub found_at: Instant,
+}
+
+impl LeaderLink {
+    pub fn new(link: Arc<Link>, epoch: Epoch, term: u64) -> Self {
+        let found_at = Instant::now();
+        Self {
+            link,
+            epoch,
+            term,
+            found_at,
+        }
+    }
 }
 
 /// What the client currently knows about the leader.
@@ -79,7 +93,10 @@ struct Discovery {
 }
 
 /// Starts the task. It ends when the last receiver is dropped.
-pub(super) fn start_discovery(addresses: Arc<ReplicaAddresses>) -> watch::Receiver<LeaderView> {
+pub(super) fn start_discovery(
+    addresses: Arc<ReplicaAddresses>,
+    agent: Option<Agent>,
+) -> watch::Receiver<LeaderView> {
     let (sender, receiver) = watch::channel(LeaderView::default());
     let schedulers = addresses.configured();
     let discovery = Discovery {
@@ -89,13 +106,20 @@ pub(super) fn start_discovery(addresses: Arc<ReplicaAddresses>) -> watch::Receiv
         origin: Instant::now(),
         tasks: JoinSet::new(),
     };
-    tokio::spawn(discovery.run(ViewSender(sender)));
+    tokio::spawn(discovery.run(ViewSender(sender), agent));
     receiver
 }
 
 impl Discovery {
-    async fn run(mut self, view_sender: ViewSender) {
+    async fn run(mut self, view_sender: ViewSender, agent: Option<Agent>) {
         let view = &view_sender.0;
+        if let Some(agent) = agent {
+            tokio::select! {
+                () = follow_agent(&agent, &self.addresses, view) => {}
+                () = view.closed() => return,
+            }
+            self.origin = Instant::now();
+        }
         let (sender, mut observations) = mpsc::unbounded_channel();
         loop {
             if let Some((link, _)) = self.get_leader() {
@@ -180,14 +204,7 @@ impl Discovery {
             .map(|(link, &Leadership { epoch, term, .. })| {
                 let is_same =
                     |old: &Arc<LeaderLink>| Arc::ptr_eq(&old.link, link) && old.term == term;
-                let create = || {
-                    Arc::new(LeaderLink {
-                        link: link.clone(),
-                        epoch,
-                        term,
-                        found_at: Instant::now(),
-                    })
-                };
+                let create = || Arc::new(LeaderLink::new(link.clone(), epoch, term));
                 view.leader.take().filter(is_same).unwrap_or_else(create)
             });
         let get_link = |observation: &Observation| match observation {

@@ -39,6 +39,8 @@ pub(super) enum SessionInput {
 pub(super) enum Route {
     Session(mpsc::UnboundedSender<SessionInput>),
     Liveness(mpsc::UnboundedSender<LivenessReply>),
+    /// The session of an agent's task, which knows it by this key.
+    Task(SessionKey, mpsc::UnboundedSender<FromScheduler>),
 }
 
 /// A key on a link. Dropping it makes the replica release the key's state.
@@ -69,7 +71,7 @@ impl Drop for CancelOnDrop<'_> {
 
 /// The sending side of a connection, and the routing of what arrives on it.
 pub(super) struct Link {
-    local_ip: IpAddr,
+    local_ip: Mutex<IpAddr>,
     queue: mpsc::Sender<ToScheduler>,
     overflow: Notify,
     call_slots: Semaphore,
@@ -82,8 +84,42 @@ pub(super) struct Link {
 }
 
 impl Link {
+    /// Returns a link, and the messages to send on its connection.
+    pub(super) fn new() -> (Arc<Self>, mpsc::Receiver<ToScheduler>) {
+        let (queue, outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
+        let link = Self {
+            local_ip: Mutex::new(std::net::Ipv4Addr::UNSPECIFIED.into()),
+            queue,
+            overflow: Notify::new(),
+            call_slots: Semaphore::new(MAX_CALL_WEIGHT / 2),
+            next_call_id: AtomicU64::new(NO_SESSION + 1),
+            pending_calls: Mutex::new(Some(FxHashMap::default())),
+            routes: Mutex::default(),
+            is_serving: AtomicBool::new(true),
+            last_received: Mutex::new(Instant::now()),
+        };
+        (Arc::new(link), outgoing)
+    }
+
+    /// Fails the pending calls, and all later ones.
+    pub(super) fn close(&self) {
+        *self.pending_calls.lock() = None;
+    }
+
+    pub(super) async fn wait_for_overflow(&self) {
+        self.overflow.notified().await;
+    }
+
     pub(super) fn local_ip(&self) -> IpAddr {
-        self.local_ip
+        *self.local_ip.lock()
+    }
+
+    pub(super) fn set_local_ip(&self, ip: IpAddr) {
+        *self.local_ip.lock() = ip;
+    }
+
+    pub(super) fn record_reception(&self, time: Instant) {
+        *self.last_received.lock() = time;
     }
 
     pub(super) fn last_received(&self) -> Instant {
@@ -157,30 +193,37 @@ impl Link {
                         .store(leadership.is_serving, Ordering::Relaxed);
                     report_leadership(self, leadership);
                 }
-                FromScheduler::Reply { id, result } => {
-                    let caller = self
-                        .pending_calls
-                        .lock()
-                        .as_mut()
-                        .and_then(|calls| calls.remove(&id));
-                    match caller {
-                        // The caller may have been cancelled.
-                        Some(caller) => drop(caller.send(result)),
-                        None => self.deliver(id, SessionInput::AttachReply(result)),
-                    }
-                }
-                FromScheduler::Liveness(key, reply) => {
-                    if let Some(Route::Liveness(replies)) = self.routes.lock().get(&key) {
-                        let _ = replies.send(reply);
-                    }
-                }
-                FromScheduler::Revocations(revocations) => endpoint.add_revocations(&revocations),
-                FromScheduler::NodeAddresses(nodes) => endpoint.locator().add_addresses(nodes),
-                FromScheduler::Notice(key, notice) => {
-                    self.deliver(key, SessionInput::Notice(notice))
-                }
-                FromScheduler::Clock(_) | FromScheduler::ListAbsences { .. } => {}
+                message => self.route_message(endpoint, message),
             }
+        }
+    }
+
+    /// Passes `message` to its recipient.
+    pub(super) fn route_message(&self, endpoint: &Endpoint, message: FromScheduler) {
+        match message {
+            FromScheduler::Reply { id, result } => {
+                let caller = self
+                    .pending_calls
+                    .lock()
+                    .as_mut()
+                    .and_then(|calls| calls.remove(&id));
+                match caller {
+                    // The caller may have been cancelled.
+                    Some(caller) => drop(caller.send(result)),
+                    None => self.deliver(id, SessionInput::AttachReply(result)),
+                }
+            }
+            FromScheduler::Liveness(key, reply) => {
+                if let Some(Route::Liveness(replies)) = self.routes.lock().get(&key) {
+                    let _ = replies.send(reply);
+                }
+            }
+            FromScheduler::Revocations(revocations) => endpoint.add_revocations(&revocations),
+            FromScheduler::NodeAddresses(nodes) => endpoint.locator().add_addresses(nodes),
+            FromScheduler::Notice(key, notice) => self.deliver(key, SessionInput::Notice(notice)),
+            FromScheduler::Leadership(_)
+            | FromScheduler::Clock(_)
+            | FromScheduler::ListAbsences { .. } => {}
         }
     }
 
@@ -203,8 +246,15 @@ impl Link {
 
     /// Drops the input of a session that has closed, and heartbeats.
     fn deliver(&self, key: SessionKey, input: SessionInput) {
-        if let Some(Route::Session(inputs)) = self.routes.lock().get(&key) {
-            let _ = inputs.send(input);
+        match (self.routes.lock().get(&key), input) {
+            (Some(Route::Session(inputs)), input) => _ = inputs.send(input),
+            (Some(&Route::Task(id, ref messages)), SessionInput::AttachReply(result)) => {
+                _ = messages.send(FromScheduler::Reply { id, result });
+            }
+            (Some(Route::Task(key, messages)), SessionInput::Notice(notice)) => {
+                _ = messages.send(FromScheduler::Notice(*key, notice));
+            }
+            _ => {}
         }
     }
 }
@@ -244,18 +294,8 @@ pub(super) async fn run_link(
         sleep(min_tunnel_duration).await;
         addresses.wait_for_direct_path(index).await;
     };
-    let (queue, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
-    let link = Arc::new(Link {
-        local_ip: connection.local_address.ip(),
-        queue,
-        overflow: Notify::new(),
-        call_slots: Semaphore::new(MAX_CALL_WEIGHT / 2),
-        next_call_id: AtomicU64::new(NO_SESSION + 1),
-        pending_calls: Mutex::new(Some(FxHashMap::default())),
-        routes: Mutex::default(),
-        is_serving: AtomicBool::new(true),
-        last_received: Mutex::new(Instant::now()),
-    });
+    let (link, mut outgoing) = Link::new();
+    link.set_local_ip(connection.local_address.ip());
     let heartbeat = ToScheduler::Report(NO_SESSION, Report::Heartbeat);
     let get_interval = || link.get_heartbeat_interval();
     let (known_epoch, announced_epoch) = (addresses.known_epoch(), watch::Sender::default());
@@ -278,11 +318,11 @@ pub(super) async fn run_link(
             Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT))
         }
         () = direct_path, if is_tunneled => Ok(()),
-        () = link.overflow.notified() => {
+        () = link.wait_for_overflow() => {
             Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
         }
     };
-    *link.pending_calls.lock() = None;
+    link.close();
     let error = result.err().unwrap_or(Error::Closed);
     if is_refused {
         // The replica shows this in its status.

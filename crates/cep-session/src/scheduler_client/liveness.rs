@@ -50,6 +50,7 @@ impl LivenessWatcher {
     /// Sends `query` to each replica that has a connection, without the watched nodes that an
     /// earlier query has carried there. Returns the number of those replicas.
     pub fn send_query(&mut self, query: &LivenessQuery) -> usize {
+        self.client.leave_agent();
         let mut previous = std::mem::take(&mut self.watches);
         for link in &self.client.view.borrow().links {
             let mut existing = previous.extract_if(.., |(open, _)| Arc::ptr_eq(&open.link, link));

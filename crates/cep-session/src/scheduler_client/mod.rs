@@ -10,6 +10,7 @@ mod epoch;
 mod link;
 mod liveness;
 mod locator;
+mod proxy;
 mod session;
 
 use std::net::IpAddr;
@@ -32,6 +33,7 @@ pub use epoch::EpochFile;
 pub use liveness::LivenessWatcher;
 pub use session::{Session, SessionEnd, SessionEvent};
 
+use crate::agent::Agent;
 use crate::stopwatch::Stopwatch;
 use crate::{Error, ErrorKind};
 
@@ -52,6 +54,7 @@ pub struct SchedulerClient {
     shared_budget: Option<WaitBudget>,
     /// What a session tells each leader about this host.
     location: Location,
+    agent: Option<Agent>,
 }
 
 /// The time that may still be spent on waiting for a leader.
@@ -82,9 +85,25 @@ impl SchedulerClient {
 
     /// Like [`Self::new`], with an `endpoint` that was already built from `config`.
     pub fn with_endpoint(config: &Config, endpoint: Endpoint) -> Self {
+        Self::with_agent(config, endpoint, None)
+    }
+
+    /// Like [`Self::new`], for a task. It reaches the leader through the agent of its host, if `options`
+    /// allow that and there is one.
+    pub fn for_task(config: &Config, options: &crate::PeerOptions) -> Result<Self, Error> {
+        let endpoint = Endpoint::new(config).map_err(Error::other)?;
+        Ok(Self::with_agent(
+            config,
+            endpoint,
+            Agent::new(config, options),
+        ))
+    }
+
+    fn with_agent(config: &Config, endpoint: Endpoint, agent: Option<Agent>) -> Self {
         let addresses = Arc::new(ReplicaAddresses::new(endpoint, config.schedulers.clone()));
         Self {
-            view: discovery::start_discovery(addresses.clone()),
+            view: discovery::start_discovery(addresses.clone(), agent.clone()),
+            agent,
             addresses,
             shared_budget: None,
             location: Location::default(),
@@ -94,6 +113,15 @@ impl SchedulerClient {
     /// Returns a handle whose sessions state `location`.
     pub fn with_location(self, location: Location) -> Self {
         Self { location, ..self }
+    }
+
+    pub fn get_agent(&self) -> Option<&Agent> {
+        self.agent.as_ref()
+    }
+
+    /// Makes this client and its clones connect to the replicas by themselves from now on.
+    pub fn leave_agent(&self) {
+        self.addresses.agent_departure.notify_one();
     }
 
     pub fn get_schedulers(&self) -> &[SchedulerAddress] {

@@ -69,6 +69,7 @@ type Attached = Option<(Arc<Link>, SessionKey)>;
 pub struct Session {
     client: SchedulerClient,
     subject: Subject,
+    instance: InstanceId,
     incarnation: watch::Sender<Incarnation>,
     /// Each event comes with the link that is attached after it.
     events: mpsc::UnboundedReceiver<(SessionEvent, Attached)>,
@@ -81,15 +82,32 @@ pub struct Session {
 
 impl Session {
     pub(super) fn open(client: SchedulerClient, registration: Registration) -> Self {
+        let instance = InstanceId(rand::random());
+        Self::start(client, registration, instance, Incarnation::default())
+    }
+
+    /// Attaches the same incarnation again, with another `registration` of its request.
+    pub fn replace_registration(&mut self, registration: Registration) {
+        let (client, incarnation) = (self.client.clone(), *self.incarnation.borrow());
+        *self = Self::start(client, registration, self.instance, incarnation);
+    }
+
+    fn start(
+        client: SchedulerClient,
+        registration: Registration,
+        instance: InstanceId,
+        incarnation: Incarnation,
+    ) -> Self {
         let (sender, events) = mpsc::unbounded_channel();
-        let incarnation = watch::Sender::new(Incarnation::default());
+        let can_reattach = incarnation.peer.is_some();
+        let incarnation = watch::Sender::new(incarnation);
         let subject = registration.get_subject();
         let task = SessionTask {
             client: client.clone(),
             subject,
-            instance: InstanceId(rand::random()),
+            instance,
             registration,
-            can_reattach: false,
+            can_reattach,
             superseded_delay: SUPERSEDED_DELAY,
             incarnation: incarnation.clone(),
             events: sender,
@@ -101,6 +119,7 @@ impl Session {
         Self {
             client,
             subject,
+            instance,
             incarnation,
             events,
             leader: None,

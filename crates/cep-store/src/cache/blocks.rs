@@ -3,15 +3,16 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cep_layout::{Hash, RangeSet, SegmentRecord, intersect_ranges};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::{Anchors, Block, BlockHashes, Node, ProofError, Tree, TreeSource};
 
-/// Some leaves of one chunk, with the hashes that prove any subset of them.
+/// Some leaves of one segment, with the hashes that prove any subset of them.
 pub struct CachedBlock {
     pub leaves: RangeSet,
     offsets: RangeSet,
-    data: Vec<u8>,
+    data: Bytes,
     hashes: BlockHashes,
 }
 
@@ -22,12 +23,22 @@ impl CachedBlock {
         leaves: &RangeSet,
         payload: &[u8],
     ) -> Result<Arc<Self>, ProofError> {
+        Self::verify_into(segment, leaves, payload, Bytes::copy_from_slice)
+    }
+
+    /// Like [`Self::verify`], and keeps the data where `copy_data` puts it.
+    pub fn verify_into(
+        segment: &SegmentRecord,
+        leaves: &RangeSet,
+        payload: &[u8],
+        copy_data: impl FnOnce(&[u8]) -> Bytes,
+    ) -> Result<Arc<Self>, ProofError> {
         let shape = Block::new(Tree::new(&segment.extent), leaves, &Anchors::root(), leaves)?;
         let verified = shape.verify(&segment.root, payload, |_| None)?;
         Ok(Arc::new(Self {
             leaves: leaves.clone(),
             offsets: shape.offsets().clone(),
-            data: verified.data.to_vec(),
+            data: copy_data(verified.data),
             hashes: verified.hashes,
         }))
     }
@@ -45,6 +56,21 @@ impl CachedBlock {
         Self::verify(segment, &cep_messages::decode(leaves).ok()?, payload).ok()
     }
 
+    /// Returns the bytes at the file offsets `offsets` without a copy, if they are one run of this block.
+    pub fn share_bytes(&self, offsets: &RangeSet) -> Option<Bytes> {
+        let ([run], [stored]) = (offsets.ranges(), self.offsets.ranges()) else {
+            return (*offsets == self.offsets).then(|| self.data.clone());
+        };
+        (stored.start <= run.start && run.end <= stored.end).then(|| {
+            (self.data)
+                .slice((run.start - stored.start) as usize..(run.end - stored.start) as usize)
+        })
+    }
+
+    pub fn count_data_bytes(&self) -> u64 {
+        self.data.len() as u64
+    }
+
     /// Returns an estimate of the block's memory.
     pub fn count_bytes(&self) -> u64 {
         let hash_bytes = self.hashes.as_bytes().len();
@@ -58,16 +84,12 @@ pub fn encode_block(
     request: &BlockRequest,
     blocks: &[Arc<CachedBlock>],
 ) -> (BlockOutcome, Vec<u8>) {
-    let held_leaves: RangeSet = blocks.iter().flat_map(|block| &block.leaves).collect();
-    let served = request.leaves.intersect(&held_leaves);
+    let mut source = BlockList::new(blocks);
+    let served = request.leaves.intersect(&source.held_leaves);
     let (tree, mut payload) = (Tree::new(&segment.extent), Vec::new());
     let reason = Absence::NotHeld;
     let Ok(shape) = Block::new(tree, &request.leaves, &request.anchors, &served) else {
         return (BlockOutcome::absent(reason), payload);
-    };
-    let mut source = BlockList {
-        blocks,
-        held_leaves,
     };
     let Ok(()) = shape.encode(&mut source, &mut payload);
     if served == request.leaves {
@@ -76,16 +98,33 @@ pub fn encode_block(
     (BlockOutcome::Partial { served, reason }, payload)
 }
 
-struct BlockList<'a> {
+/// Some blocks of one segment, as a source of bytes and hashes.
+pub struct BlockList<'a> {
     blocks: &'a [Arc<CachedBlock>],
-    held_leaves: RangeSet,
+    pub held_leaves: RangeSet,
+}
+
+impl<'a> BlockList<'a> {
+    pub fn new(blocks: &'a [Arc<CachedBlock>]) -> Self {
+        let held_leaves = blocks.iter().flat_map(|block| &block.leaves).collect();
+        Self {
+            blocks,
+            held_leaves,
+        }
+    }
 }
 
 impl TreeSource for BlockList<'_> {
     type Error = Infallible;
 
     fn get_stored_hash(&mut self, node: Node) -> Result<Option<Hash>, Infallible> {
-        let mut blocks = self.blocks.iter();
+        // A block has only the hashes of the children of its ancestors.
+        let parent = node.get_parent().get_leaves();
+        let is_near = |block: &&Arc<CachedBlock>| {
+            (block.leaves.bounds())
+                .is_some_and(|bounds| bounds.start < parent.end && parent.start < bounds.end)
+        };
+        let mut blocks = self.blocks.iter().filter(is_near);
         Ok(blocks.find_map(|block| block.hashes.get_hash(node)))
     }
 
@@ -97,7 +136,7 @@ impl TreeSource for BlockList<'_> {
         }
         let runs = offsets.ranges();
         for block in self.blocks {
-            let mut data = block.data.as_slice();
+            let mut data = &block.data[..];
             for stored in &block.offsets {
                 let first = runs.partition_point(|run| run.end <= stored.start);
                 let later = runs[first..].iter().zip(&positions[first..]);

@@ -1,5 +1,6 @@
 //! The subcommands. Each module has the `Arguments` of one, and its `run` function.
 
+mod agent;
 mod cancel;
 mod cluster;
 mod completions;
@@ -69,6 +70,7 @@ enum Command {
     Recover(recover::Arguments),
     ReplaceScheduler(replace_scheduler::Arguments),
     Node(node::Arguments),
+    Agent(agent::Arguments),
     Drain(drain::Arguments),
     ForgetNode(forget_node::Arguments),
     #[command(subcommand)]
@@ -79,7 +81,10 @@ enum Command {
 
 impl Cli {
     pub fn is_server(&self) -> bool {
-        matches!(self.command, Command::Scheduler(_) | Command::Node(_))
+        matches!(
+            self.command,
+            Command::Scheduler(_) | Command::Node(_) | Command::Agent(_)
+        )
     }
 
     /// Runs the subcommand and returns its exit status.
@@ -91,7 +96,11 @@ impl Cli {
             LevelFilter::WARN
         });
         process::apply_parent_binding()?;
-        if matches!(self.command, Command::Get(_) | Command::Node(_)) {
+        launcher.set_agent_command();
+        if matches!(
+            self.command,
+            Command::Get(_) | Command::Node(_) | Command::Agent(_)
+        ) {
             process::retain_frame_buffers();
         }
         if self.is_server() {
@@ -119,6 +128,7 @@ impl Cli {
                 run_client(replace_scheduler::run(arguments, config))
             }
             Command::Node(arguments) => run_node(node::run(arguments, config)),
+            Command::Agent(arguments) => agent::run(arguments, config),
             Command::Drain(arguments) => run_client(drain::run(arguments, config)),
             Command::ForgetNode(arguments) => run_client(forget_node::run(arguments, config)),
             Command::Cluster(arguments) => run_client(cluster::run(arguments, launcher)),

@@ -4,17 +4,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_layout::parse_size;
 use cep_node::{CacheOptions, NodeOptions};
-use cep_peer::{Error, ErrorKind};
 use clap::builder::BoolishValueParser;
 
-use crate::arguments::{ConfigArguments, PeerArguments, parse_duration};
+use crate::arguments::{
+    ConfigArguments, OptionalSize, PeerArguments, parse_duration, parse_optional_size,
+};
 
 const DEFAULT_CACHE_MEMORY_BYTES: u64 = 256 << 20;
-
-/// Without the alias, clap would take `Option<Option<u64>>` for an option whose value may be omitted.
-type OptionalSize = Option<u64>;
 
 /// Run a holder in the foreground: serve the files that are published on this host
 #[derive(clap::Args)]
@@ -47,14 +44,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
-    // A service manager restarts a node whose interface or name appears later, unless it exits with 2.
-    let peer = arguments
-        .peer
-        .resolve_options()
-        .map_err(|error| match error.kind() {
-            ErrorKind::NotFound => Error::retry(error),
-            _ => error,
-        })?;
+    let peer = arguments.peer.resolve_server_options()?;
     let options = NodeOptions {
         data_directory: arguments.data_directory,
         name: arguments.name,
@@ -72,9 +62,4 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         peer_settings: arguments.peer.get_settings(),
     };
     Ok(cep_node::run(&config.load()?, options).await?)
-}
-
-/// An empty environment variable counts as unset.
-fn parse_optional_size(text: &str) -> Result<OptionalSize> {
-    Ok((!text.is_empty()).then(|| parse_size(text)).transpose()?)
 }

@@ -3,6 +3,7 @@
 //! Each module covers one topic, and each test starts its own cluster. `harness` has the helpers.
 
 mod addresses;
+mod agent;
 mod bad_input;
 mod batch_jobs;
 mod blocked_files;

@@ -12,10 +12,10 @@ use crate::scheduler_recovery::{
     WITH_SCHEDULER_CONFIG, get_replica_status, list_replicas, remove_disk, start_replica,
 };
 
-const REVOKED_MESSAGE: &str = "credential has been revoked";
+pub const REVOKED_MESSAGE: &str = "credential has been revoked";
 
 /// Writes the reader configuration `FILE.toml`.
-fn issue_reader(cluster: &Cluster, name: &str, file: &str, options: &str) {
+pub fn issue_reader(cluster: &Cluster, name: &str, file: &str, options: &str) {
     let command = format!(
         "credential issue --role reader --name {name} --output {file}.toml \
          --config cluster/scheduler.toml {options}"
@@ -23,7 +23,7 @@ fn issue_reader(cluster: &Cluster, name: &str, file: &str, options: &str) {
     cluster.cep(&command).expect_success();
 }
 
-fn revoke_name(cluster: &Cluster, name: &str) {
+pub fn revoke_name(cluster: &Cluster, name: &str) {
     let command = format!("credential revoke {name} --config cluster/scheduler.toml");
     cluster.cep(&command).expect_success();
 }

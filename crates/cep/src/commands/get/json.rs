@@ -53,6 +53,7 @@ struct Line<'a> {
     received_bytes: u64,
     resumed_bytes: u64,
     relayed_bytes: u64,
+    agent_bytes: u64,
     durable_bytes: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     unavailable: Option<Vec<UnavailableRange>>,
@@ -82,6 +83,7 @@ impl Line<'_> {
             received_bytes: summary.received_bytes,
             resumed_bytes: summary.resumed_bytes,
             relayed_bytes: summary.relayed_bytes,
+            agent_bytes: summary.agent_bytes,
             durable_bytes: summary.durable_bytes,
             unavailable: has_unavailable.then(|| listed.collect()),
             confirmed: has_unavailable

@@ -188,7 +188,7 @@ async fn download(
     let (query, mut titles) = arguments.load_query().await?;
     titles::retain_possible_paths(&mut titles);
     if arguments.batch.wait_for_version {
-        let client = SchedulerClient::new(&config)?;
+        let client = SchedulerClient::for_task(&config, &peer)?;
         let output = arguments
             .output
             .clone()

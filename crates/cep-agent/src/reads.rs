@@ -1,0 +1,225 @@
+//! Answers the direct reads of tasks from the cache, and fetches each leaf that it lacks once.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cep_core::source_choice::Source;
+use cep_layout::{RangeSet, SegmentId, VersionId};
+use cep_messages::pull::{BlockOutcome, BlockRequest, MAX_PULL_LEAF_COUNT};
+use cep_messages::share::Share;
+use cep_peer::internal::agent_protocol::{ReadReply, ReadRequest};
+use cep_peer::internal::{FetchCounts, Refusal, create_direct_fetch};
+use cep_proof::{Anchors, Tree, TreeSource, get_leaves};
+use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
+use cep_store::cache::BlockList;
+use cep_transport::Error;
+use futures_util::future::{BoxFuture, Shared, join_all};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::{MissedTickBehavior, interval_at};
+
+use crate::cache::{Block, collect_contents};
+use crate::credentials::Credential;
+
+/// The limit of the reads of one client that wait for holders. The first that waits for a task to read its
+/// replies holds them up, so this also bounds the blocks that it keeps in memory.
+const MAX_PENDING_READ_COUNT: usize = 4096;
+const MAX_PENDING_LEAF_COUNT: u64 = 4 * MAX_PULL_LEAF_COUNT;
+
+type FetchResult = (Result<Arc<Block>, Refusal>, FetchCounts);
+type SharedFetch = Shared<BoxFuture<'static, FetchResult>>;
+/// A fetch and its leaves.
+type RunningFetch = (RangeSet, SharedFetch);
+
+/// The running fetches of each segment.
+#[derive(Default)]
+pub(crate) struct Fetches(Mutex<FxHashMap<(VersionId, SegmentId), Vec<RunningFetch>>>);
+
+/// Answers reads until the task closes the connection.
+pub(crate) async fn serve_reads(
+    credential: &Arc<Credential>,
+    mut reader: AgentReader,
+    mut writer: AgentWriter,
+) -> Result<(), Error> {
+    let (mut pending, mut pending_leaf_count) = (FuturesUnordered::new(), 0);
+    let mut heartbeats = interval_at(cep_session::get_next_tick(), AGENT_HEARTBEAT_INTERVAL);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        let has_room =
+            pending.len() < MAX_PENDING_READ_COUNT && pending_leaf_count < MAX_PENDING_LEAF_COUNT;
+        tokio::select! {
+            biased;
+            Some((leaf_count, (reply, data))) = pending.next() => {
+                pending_leaf_count -= leaf_count;
+                writer.queue_with_payload(&Some(reply), data)?;
+            }
+            _ = heartbeats.tick() => writer.queue(&None::<ReadReply>)?,
+            request = reader.read::<ReadRequest>(), if has_room => {
+                let request = request?;
+                let leaf_count = request.leaves.count();
+                if !(1..=MAX_PULL_LEAF_COUNT).contains(&leaf_count) {
+                    return Err(Error::FrameTooLarge { length: leaf_count, limit: MAX_PULL_LEAF_COUNT as usize });
+                }
+                pending_leaf_count += leaf_count;
+                pending.push(read_block(credential, request).map(move |answer| (leaf_count, answer)));
+            }
+        }
+        writer.flush().await?;
+    }
+}
+
+async fn read_block(credential: &Arc<Credential>, request: ReadRequest) -> (ReadReply, Bytes) {
+    let (request, mut counts) = (Arc::new(request), FetchCounts::default());
+    let offsets = Tree::new(&request.segment.extent).get_offsets(&request.leaves);
+    let blocks = match get_leaves(&offsets) == request.leaves {
+        true => collect_blocks(credential, &request, &mut counts).await,
+        false => Err(Refusal::Exhausted),
+    };
+    let data = blocks.map(|blocks| {
+        let contents = collect_contents(&blocks);
+        let shared = contents
+            .iter()
+            .find_map(|content| content.share_bytes(&offsets));
+        shared.unwrap_or_else(|| {
+            let mut data = Vec::new();
+            let Ok(()) = BlockList::new(&contents).read_bytes(&offsets, &mut data);
+            data.into()
+        })
+    });
+    let reply = ReadReply {
+        id: request.id,
+        result: data.as_ref().map(drop).map_err(|&refusal| refusal),
+        counts,
+    };
+    (reply, data.unwrap_or_default())
+}
+
+/// Returns blocks that together have all leaves of `request`. Adds its own fetch to `counts`.
+async fn collect_blocks(
+    credential: &Arc<Credential>,
+    request: &Arc<ReadRequest>,
+    counts: &mut FetchCounts,
+) -> Result<Vec<Arc<Block>>, Refusal> {
+    let (host, key) = (&credential.host, (request.version, request.segment.id));
+    let find_missing = |blocks: &[Arc<Block>]| {
+        request.leaves.subtract(
+            &blocks
+                .iter()
+                .flat_map(|block| &block.content.leaves)
+                .collect(),
+        )
+    };
+    let (mut blocks, mut fetches, mut has_own_fetch);
+    {
+        // A fetch leaves this table only after its block is in the cache.
+        let mut running = host.fetches.0.lock();
+        blocks = host
+            .cache
+            .find_blocks(request.version, &request.segment, &request.leaves);
+        let mut missing = find_missing(&blocks);
+        if missing.is_empty() {
+            return Ok(blocks);
+        }
+        let running = running.entry(key).or_default();
+        (fetches, has_own_fetch) = (Vec::new(), false);
+        for (leaves, fetch) in running.iter() {
+            if leaves.intersects(&missing) {
+                missing = missing.subtract(leaves);
+                fetches.push(fetch.clone());
+            }
+        }
+        if !missing.is_empty() {
+            let fetch = start_fetch(credential.clone(), request.clone(), missing.clone());
+            running.push((missing, fetch.clone()));
+            fetches.push(fetch);
+            has_own_fetch = true;
+        }
+    }
+    let results = join_all(fetches).await;
+    if let Some((_, own_counts)) = results.last().filter(|_| has_own_fetch) {
+        *counts = *own_counts;
+    }
+    for (result, _) in results {
+        blocks.extend(Some(result?).filter(|block| block.belongs_to(&request.segment)));
+    }
+    find_missing(&blocks)
+        .is_empty()
+        .then_some(blocks)
+        .ok_or(Refusal::Busy)
+}
+
+/// Fetches `leaves` in a task of its own, since other reads may wait for them.
+fn start_fetch(
+    credential: Arc<Credential>,
+    request: Arc<ReadRequest>,
+    leaves: RangeSet,
+) -> SharedFetch {
+    let task = tokio::spawn(async move {
+        let result = fetch_block(&credential, &request, &leaves).await;
+        let (mut running, key) = (
+            credential.host.fetches.0.lock(),
+            (request.version, request.segment.id),
+        );
+        let fetches = running.entry(key).or_default();
+        fetches.retain(|(other, _)| *other != leaves);
+        if fetches.is_empty() {
+            running.remove(&key);
+        }
+        result
+    });
+    let result =
+        task.map(|result| result.unwrap_or((Err(Refusal::Exhausted), FetchCounts::default())));
+    result.boxed().shared()
+}
+
+/// Stores the first response that has all of `leaves`, and is intact.
+async fn fetch_block(
+    credential: &Credential,
+    request: &ReadRequest,
+    leaves: &RangeSet,
+) -> FetchResult {
+    let (pool, version, record) = (&credential.pool, request.version, &request.segment);
+    let share = Share {
+        owner: credential.client.endpoint().identity().get_owner(),
+        job: request.job,
+    };
+    let holders = request.holders.iter();
+    let sources = Vec::from_iter(holders.map(|&(node, address)| Source {
+        address,
+        holder: Some(node),
+    }));
+    let block = BlockRequest {
+        segment: record.id,
+        leaves: leaves.clone(),
+        anchors: Anchors::root(),
+    };
+    let mut fetch = create_direct_fetch(pool, share, version, &sources, block);
+    loop {
+        let (source, mut response) = match fetch.next_response().await {
+            Ok(answer) => answer,
+            Err(refusal) => return (Err(refusal), fetch.counts),
+        };
+        let Some(served) =
+            (response.blocks).pop_if(|served| served.outcome == BlockOutcome::Complete)
+        else {
+            continue;
+        };
+        match (credential.host.cache).insert_block(version, record, leaves, &served.payload, None) {
+            Ok(block) => {
+                fetch.record_delivery(source);
+                pool.report_verified_block(source);
+                return (Ok(block), fetch.counts);
+            }
+            Err(error) => {
+                tracing::warn!(
+                    "a block of segment {} from {} is corrupt: {error}",
+                    record.id,
+                    source.address
+                );
+                drop(pool.report_failed_proof(source, version, response.peer, served.request));
+            }
+        }
+    }
+}

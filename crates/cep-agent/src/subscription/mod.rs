@@ -1,0 +1,333 @@
+//! One transfer of one task. It gets each cached block that it needs, whoever has pulled that.
+//!
+//! Its *backlog* is what the cache has for it. While that exceeds its share of the cache, nothing more
+//! is pulled for it. A stream instead has its window pulled, since it needs the earliest bytes first.
+
+mod queue;
+mod sender;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cep_core::worker::{Positions, Stall, StallReason};
+use cep_layout::{RangeSet, RequestLayout};
+use cep_messages::share::JobName;
+use cep_peer::Holders;
+use cep_peer::internal::agent_protocol::{DemandChange, Status, StreamDemand, Subscribe};
+use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
+use cep_transport::{Error, RateLimiter};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::Host;
+use crate::cache::{Block, Observer};
+use crate::credentials::Credential;
+use crate::receivers::Group;
+use queue::{Piece, Queue};
+pub(crate) use sender::send_blocks;
+
+/// The backlogs of all tasks together get this fraction of the cache. Pulls in flight may add as much.
+const BACKLOG_DIVISOR: u64 = 3;
+const MIN_SHARE_BYTES: u64 = 1 << 20;
+/// A backlog of this size is sent at once.
+const FULL_FRAME_BYTES: u64 = 256 << 10;
+
+/// The subscriptions by their tokens.
+#[derive(Default)]
+pub(crate) struct Subscriptions {
+    table: Mutex<FxHashMap<u128, Arc<Subscription>>>,
+    count: AtomicUsize,
+}
+
+impl Subscriptions {
+    fn find(&self, token: u128) -> Option<Arc<Subscription>> {
+        self.table.lock().get(&token).cloned()
+    }
+
+    fn set(&self, token: u128, subscription: Option<Arc<Subscription>>) {
+        let mut table = self.table.lock();
+        table.remove(&token);
+        table.extend(subscription.map(|subscription| (token, subscription)));
+        self.count.store(table.len(), Ordering::Relaxed);
+    }
+}
+
+pub(crate) struct Subscription {
+    host: Arc<Host>,
+    pub layout: Arc<RequestLayout>,
+    pub cells: RangeSet,
+    positions: Positions,
+    pub holders: Holders,
+    pub job: JobName,
+    pub download_limit: Option<u64>,
+    limiter: RateLimiter,
+    started_at: Instant,
+    waited: Duration,
+    state: Mutex<State>,
+    /// Notified when there may be something to send, and when that should not wait for more.
+    has_blocks: Notify,
+    is_urgent: Notify,
+    /// Closes its connections. The task then subscribes again, or goes on by itself.
+    pub end: CancellationToken,
+}
+
+#[derive(Default)]
+struct State {
+    queue: Queue,
+    stream: Option<StreamDemand>,
+    /// Set when the backlog reaches the share, until it has fallen to half of that.
+    is_saturated: bool,
+    group: Weak<Group>,
+}
+
+/// What one task wants its receiver to pull.
+pub(crate) struct TaskDemand {
+    pub needed: RangeSet,
+    /// Those of `needed` that may be pulled now.
+    pub open: RangeSet,
+    /// The limit of the bytes in flight.
+    pub free_bytes: u64,
+    pub is_stream: bool,
+}
+
+/// Ends a subscription, also if its connection's task is cancelled.
+struct Registration(u128, Arc<Subscription>);
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.1.host.subscriptions.set(self.0, None);
+        self.1.end.cancel();
+        let mut state = self.1.state.lock();
+        let has_failed = !std::mem::take(&mut state.queue).missing.is_empty();
+        if let Some(group) = state.group.upgrade() {
+            group.handle_departure(has_failed);
+        }
+    }
+}
+
+/// Runs a subscription until its task closes the connection.
+pub(crate) async fn serve_subscription(
+    credential: &Credential,
+    mut reader: AgentReader,
+    mut writer: AgentWriter,
+) -> Result<(), Error> {
+    let (host, mut request): (_, Subscribe) = (&credential.host, reader.read().await?);
+    let needed = std::mem::take(&mut request.needed);
+    let (token, subscription) = (
+        rand::random(),
+        Arc::new(Subscription::new(host.clone(), request)),
+    );
+    host.subscriptions.set(token, Some(subscription.clone()));
+    let _registration = Registration(token, subscription.clone());
+    let observer: Weak<Subscription> = Arc::downgrade(&subscription);
+    host.cache
+        .add_observer(subscription.layout.version().id, observer);
+    writer.send(&subscription.get_status(token)).await?;
+    let add_needed = |needed: &RangeSet| {
+        if subscription.add_needed(needed) {
+            credential.receivers.add_task(subscription.clone());
+        }
+    };
+    add_needed(&needed);
+    let mut heartbeats = interval_at(cep_session::get_next_tick(), AGENT_HEARTBEAT_INTERVAL);
+    heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        tokio::select! {
+            () = subscription.end.cancelled() => return Ok(()),
+            _ = heartbeats.tick() => writer.send(&subscription.get_status(token)).await?,
+            change = reader.read() => match change? {
+                DemandChange::Lost(positions) => add_needed(&positions),
+                DemandChange::Admitted(offsets) => subscription.move_window(offsets),
+            },
+        }
+    }
+}
+
+impl Observer for Subscription {
+    fn handle_insertion(&self, block: &Arc<Block>, _: Option<u64>) {
+        let mut state = self.state.lock();
+        if state
+            .queue
+            .add_block(&self.positions, block, 2 * self.get_share())
+        {
+            self.update_saturation(&mut state);
+            self.has_blocks.notify_one();
+            if state.queue.backlog_bytes >= FULL_FRAME_BYTES {
+                self.is_urgent.notify_one();
+            }
+        }
+    }
+}
+
+impl Subscription {
+    fn new(host: Arc<Host>, request: Subscribe) -> Self {
+        let positions = Positions::new(request.layout.clone());
+        let mut state = State::default();
+        if let Some(stream) = &request.stream {
+            state.queue.deferred = positions.select_from_packed_offset(stream.admitted.end);
+        }
+        state.stream = request.stream;
+        Self {
+            host,
+            cells: request.layout.get_cells(),
+            layout: request.layout,
+            positions,
+            holders: request.holders,
+            job: request.job,
+            download_limit: request.download_limit,
+            limiter: RateLimiter::new(request.download_limit),
+            started_at: Instant::now(),
+            waited: request.waited,
+            state: Mutex::new(state),
+            has_blocks: Notify::new(),
+            is_urgent: Notify::new(),
+            end: CancellationToken::new(),
+        }
+    }
+
+    /// Returns for how long its task has been waiting.
+    pub fn get_age(&self) -> Duration {
+        self.waited.saturating_add(self.started_at.elapsed())
+    }
+
+    /// Returns whether it lasts, and has yet to send something.
+    pub fn is_active(&self) -> bool {
+        !self.end.is_cancelled() && !self.state.lock().queue.missing.is_empty()
+    }
+
+    /// Returns whether it only watches for losses, and takes no byte.
+    pub fn is_monitor(&self) -> bool {
+        (self.state.lock().stream.as_ref()).is_some_and(|stream| stream.window_bytes == 0)
+    }
+
+    pub fn set_group(&self, group: &Arc<Group>) {
+        self.state.lock().group = Arc::downgrade(group);
+    }
+
+    /// Returns whether `group` is the one that pulls for it.
+    pub fn is_in_group(&self, group: &Group) -> bool {
+        std::ptr::eq(self.state.lock().group.as_ptr(), group)
+    }
+
+    fn get_share(&self) -> u64 {
+        let task_count = self.host.subscriptions.count.load(Ordering::Relaxed).max(1);
+        let byte_count = self.host.cache.capacity_bytes() / BACKLOG_DIVISOR / task_count as u64;
+        // A task with a download limit leaves the link to others.
+        byte_count
+            .min(self.download_limit.unwrap_or(u64::MAX))
+            .max(MIN_SHARE_BYTES)
+    }
+
+    /// Adds `needed` to the missing positions, and queues their cached blocks. Returns whether it has
+    /// become active, and so needs a receiver.
+    fn add_needed(self: &Arc<Self>, needed: &RangeSet) -> bool {
+        let was_active = self.is_active();
+        self.state.lock().queue.missing.extend(needed.iter());
+        for (segment, range) in needed.iter().flat_map(|range| self.positions.split(range)) {
+            let (version, leaves) = (self.layout.version().id, segment.to_leaves(&range).into());
+            for block in self
+                .host
+                .cache
+                .find_blocks(version, segment.record, &leaves)
+            {
+                self.handle_insertion(&block, None);
+            }
+        }
+        self.wake_group(&self.state.lock());
+        !was_active && !needed.is_empty()
+    }
+
+    fn move_window(&self, admitted: std::ops::Range<u64>) {
+        let mut state = self.state.lock();
+        state.queue.deferred = self.positions.select_from_packed_offset(admitted.end);
+        state
+            .stream
+            .iter_mut()
+            .for_each(|stream| stream.admitted.clone_from(&admitted));
+        self.wake_group(&state);
+        self.has_blocks.notify_one();
+        self.is_urgent.notify_one();
+    }
+
+    /// Takes the leaves of the next frame, and returns whether more can be sent.
+    fn take_pieces(&self, leaf_limit: u64) -> (Vec<Piece>, bool) {
+        let mut state = self.state.lock();
+        let backlog_bytes = state.queue.backlog_bytes;
+        let pieces = state.queue.take_pieces(&self.positions, leaf_limit);
+        self.update_saturation(&mut state);
+        // The last leaves end its demand, and evicted ones renew it.
+        if state.queue.backlog_bytes != backlog_bytes
+            && (pieces.is_empty() || state.queue.missing.is_empty())
+        {
+            self.wake_group(&state);
+        }
+        let has_more = state.queue.has_admitted();
+        if has_more {
+            self.has_blocks.notify_one();
+        }
+        (pieces, has_more)
+    }
+
+    fn update_saturation(&self, state: &mut State) {
+        let limit_bytes = self.get_share() / if state.is_saturated { 2 } else { 1 };
+        let is_saturated = state.stream.is_none() && state.queue.backlog_bytes >= limit_bytes;
+        if std::mem::replace(&mut state.is_saturated, is_saturated) != is_saturated {
+            self.wake_group(state);
+        }
+    }
+
+    fn wake_group(&self, state: &State) {
+        (state.group.upgrade()).inspect(|group| group.demand_changed.notify_one());
+    }
+
+    pub fn get_demand(&self) -> TaskDemand {
+        let (state, share) = (self.state.lock(), self.get_share());
+        let needed: RangeSet = state.queue.missing.iter().cloned().collect();
+        let (open, free_bytes) = match &state.stream {
+            Some(stream) => {
+                // The task's own window shows how many packed bytes fit into a window.
+                let window_bytes = stream
+                    .window_bytes
+                    .min(2 * share)
+                    .max(stream.task_window_bytes);
+                let factor = window_bytes as f64 / stream.task_window_bytes.max(1) as f64;
+                let length = stream.admitted.end.saturating_sub(stream.admitted.start);
+                let end = (stream.admitted.start).saturating_add((length as f64 * factor) as u64);
+                let deferred = self
+                    .positions
+                    .select_from_packed_offset(end.max(stream.admitted.end));
+                (needed.subtract(&deferred), window_bytes / 2)
+            }
+            None if state.is_saturated => (RangeSet::new(), 0),
+            None => (needed.clone(), share),
+        };
+        TaskDemand {
+            needed,
+            open,
+            free_bytes,
+            is_stream: state.stream.is_some(),
+        }
+    }
+
+    fn get_status(&self, token: u128) -> Status {
+        let group = self.state.lock().group.upgrade();
+        let status = group.as_ref().map(|group| group.get_status());
+        let state = self.state.lock();
+        let unsupported = status.iter().flat_map(|status| &status.unsupported);
+        let missing = unsupported
+            .flat_map(|range| cep_core::worker::clip_positions(&state.queue.missing, range));
+        let mut parts = missing.flat_map(|range| self.positions.split(range));
+        let (reason, nodes) = (StallReason::Queued, Vec::new());
+        Status {
+            token,
+            is_unsupported: parts
+                .any(|(segment, range)| self.positions.has_selected_leaf(segment, &range)),
+            stall: (status.as_ref()).map_or(Stall { reason, nodes }, |status| status.stall.clone()),
+            receiver: group.map(|group| group.peer),
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Receives the blocks of one transfer from the agent, or from its successors, for as long as that works.
+//!
+//! The agent judges no range as unavailable. It only *vouches* that every missing leaf has a holder
+//! that is not suspect. Once it stops, for whatever reason, the task goes on by itself, and the time
+//! since then counts toward its report.
+
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use cep_core::monitor::SUSPICION_TIMEOUT;
+use cep_core::worker::Worker;
+use cep_messages::share::JobName;
+use cep_session::Stopwatch;
+use cep_session::agent::{Agent, AgentReader, AgentService, AgentWriter, MAX_AGENT_FRAME_BYTES};
+use cep_store::worker::WorkerStore;
+use cep_transport::read_frame_blocking;
+use tokio::sync::Notify;
+
+use super::protocol::{BlockHeader, DemandChange, Status, StreamDemand, Subscribe};
+use crate::Holders;
+use crate::pull::Receiver;
+
+/// The limit of the window of a stream in its own memory. The rest of its window is in the agent's cache.
+pub(crate) const DELEGATED_WINDOW_BYTES: u64 = 8 << 20;
+/// A task gives up its agents when none has vouched for this long. A report is due 12 s later, and
+/// its own detector needs [`SUSPICION_TIMEOUT`].
+const MAX_DOUBT: Duration = Duration::from_secs(11);
+/// The limit of the consecutive agents that end before they have vouched.
+const MAX_ATTEMPT_COUNT: usize = 3;
+/// A request gets a further thread that stores blocks for each of this many bytes, up to the limit.
+const BYTES_PER_THREAD: u64 = 256 << 20;
+const MAX_THREAD_COUNT: usize = 6;
+
+pub(crate) struct Feed {
+    pub agent: Agent,
+    pub receiver: Arc<Receiver>,
+    pub store: Arc<WorkerStore>,
+    pub holders: Holders,
+    pub job: JobName,
+    pub download_limit: Option<u64>,
+    /// The window that the user has set, if this is a stream.
+    pub window_bytes: Option<u64>,
+    pub waited: Duration,
+}
+
+/// How long no agent has vouched, and how many have been tried in that time.
+struct Doubt {
+    duration: Stopwatch,
+    attempt_count: usize,
+}
+
+impl Feed {
+    /// Subscribes on `connection`, and returns once the request pulls by itself.
+    pub async fn run(self, connection: (AgentReader, AgentWriter)) {
+        let mut doubt = Doubt {
+            duration: Stopwatch::start_at(Duration::ZERO),
+            attempt_count: 0,
+        };
+        let (mut connection, mut age) = (Some(connection), Stopwatch::start_at(self.waited));
+        while let Some(current) = connection.take() {
+            let may_continue = self
+                .follow_agent(current, &mut doubt, &mut age)
+                .await
+                .is_none();
+            doubt.attempt_count += 1;
+            if may_continue
+                && doubt.attempt_count <= MAX_ATTEMPT_COUNT
+                && self.receiver.inspect(Worker::get_completion).is_none()
+            {
+                connection = self.agent.connect(AgentService::Subscription).await;
+            }
+        }
+        let doubt = doubt.duration.read_elapsed();
+        tracing::info!("the request continues without the agent of this host");
+        self.receiver.update(|worker, now| {
+            worker.end_delegation(now, doubt);
+            worker.grow_window(self.window_bytes.unwrap_or(0));
+        });
+    }
+
+    /// Returns none if the agent has failed, and otherwise when the task must seek its holders.
+    async fn follow_agent(
+        &self,
+        (mut reader, mut writer): (AgentReader, AgentWriter),
+        doubt: &mut Doubt,
+        age: &mut Stopwatch,
+    ) -> Option<()> {
+        let subscribe = self.build_subscription(age.read_elapsed());
+        let mut admitted = subscribe
+            .stream
+            .as_ref()
+            .map(|stream| stream.admitted.clone());
+        writer.queue(&subscribe).ok()?;
+        drop(subscribe);
+        // A successor knows nothing about the holders until it has had the time to suspect them.
+        let vouches_at =
+            age.read_elapsed() + SUSPICION_TIMEOUT * u32::from(doubt.attempt_count > 0);
+        let threads = BlockThreads::default();
+        let read_statuses = async {
+            let mut sockets = None;
+            loop {
+                let status = self.agent.read_message::<Status>(&mut reader);
+                let (status, _) = doubt.duration.run_until(Duration::MAX, status).await??;
+                if sockets.is_none() {
+                    sockets = Some(self.start_threads(status.token, &threads).await?);
+                }
+                if status.is_unsupported || doubt.duration.read_elapsed() >= MAX_DOUBT {
+                    return Some(());
+                }
+                if age.read_elapsed() >= vouches_at {
+                    (doubt.duration, doubt.attempt_count) =
+                        (Stopwatch::start_at(Duration::ZERO), 0);
+                }
+                (self.receiver)
+                    .update(|worker, _| worker.handle_agent_status(status.stall, status.receiver));
+                self.receiver.demand_changed.notify_one();
+            }
+        };
+        let write_changes = async {
+            loop {
+                writer.flush().await.ok()?;
+                self.receiver.demand_changed.notified().await;
+                let mut changes = Vec::new();
+                self.receiver.update(|worker, _| {
+                    let (lost, current) = (worker.take_lost(), worker.get_admitted_offsets());
+                    changes.extend((!lost.is_empty()).then_some(DemandChange::Lost(lost)));
+                    if std::mem::replace(&mut admitted, current.clone()) != current {
+                        changes.extend(current.map(DemandChange::Admitted));
+                    }
+                });
+                changes
+                    .iter()
+                    .try_for_each(|change| writer.queue(change))
+                    .ok()?;
+            }
+        };
+        tokio::select! {
+            result = read_statuses => result,
+            result = write_changes => result,
+            () = threads.0.failure.notified() => None,
+        }
+    }
+
+    fn build_subscription(&self, waited: Duration) -> Subscribe {
+        let (mut needed, mut admitted) = Default::default();
+        (self.receiver).update(|worker, _| {
+            (needed, admitted) = (worker.take_needed(), worker.get_admitted_offsets());
+        });
+        Subscribe {
+            layout: self.store.layout().clone(),
+            holders: self.holders.clone(),
+            needed,
+            stream: (admitted.zip(self.window_bytes)).map(|(admitted, window_bytes)| {
+                StreamDemand {
+                    admitted,
+                    task_window_bytes: window_bytes.min(DELEGATED_WINDOW_BYTES),
+                    window_bytes,
+                }
+            }),
+            job: self.job.clone(),
+            download_limit: self.download_limit,
+            waited,
+        }
+    }
+
+    /// Starts the threads that store the blocks of the subscription `token`. They block on the socket and
+    /// on the output, so that a block needs no change of threads, and a slow disk delays no status.
+    async fn start_threads(&self, token: u128, threads: &BlockThreads) -> Option<Vec<BlockSocket>> {
+        let extra_count = self.store.layout().requested_bytes() / BYTES_PER_THREAD;
+        let thread_count = match extra_count {
+            0 => 1,
+            _ if self.window_bytes.is_some() || self.download_limit.is_some() => 1,
+            _ => (std::thread::available_parallelism().map_or(1, usize::from))
+                .min(MAX_THREAD_COUNT)
+                .min(extra_count as usize + 1),
+        };
+        let mut sockets = Vec::new();
+        while sockets.len() < thread_count {
+            let socket = Arc::new(self.agent.open_socket(AgentService::Blocks(token)).await?);
+            socket.set_nonblocking(false).ok()?;
+            sockets.push(BlockSocket(socket.clone()));
+            let (receiver, store, state) =
+                (self.receiver.clone(), self.store.clone(), threads.0.clone());
+            let receive = move || {
+                let mut buffer = Vec::new();
+                while let Ok((headers, payload)) = read_frame_blocking::<Vec<BlockHeader>>(
+                    &*socket,
+                    &mut buffer,
+                    MAX_AGENT_FRAME_BYTES,
+                ) && receiver.store_agent_blocks(&store, &state.is_closed, &headers, payload)
+                {
+                }
+                state.failure.notify_one();
+            };
+            if let Err(error) = std::thread::Builder::new()
+                .name("cep-blocks".to_owned())
+                .spawn(receive)
+            {
+                self.agent
+                    .avoid(format_args!("cannot start a thread: {error}"));
+                return None;
+            }
+        }
+        Some(sockets)
+    }
+}
+
+/// Once it is dropped, the threads of a subscription accept no further block.
+#[derive(Default)]
+struct BlockThreads(Arc<ThreadState>);
+
+#[derive(Default)]
+struct ThreadState {
+    is_closed: AtomicBool,
+    failure: Notify,
+}
+
+impl Drop for BlockThreads {
+    fn drop(&mut self) {
+        self.0.is_closed.store(true, Ordering::SeqCst);
+    }
+}
+
+/// Dropping it ends the wait of the thread that reads it.
+struct BlockSocket(Arc<UnixStream>);
+
+impl Drop for BlockSocket {
+    fn drop(&mut self) {
+        let _ = self.0.shutdown(Shutdown::Both);
+    }
+}

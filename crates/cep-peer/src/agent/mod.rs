@@ -1,0 +1,8 @@
+//! A task's side of the agent of its host. See `docs/agent.md`.
+
+mod feed;
+pub mod protocol;
+mod reads;
+
+pub(crate) use feed::{DELEGATED_WINDOW_BYTES, Feed};
+pub(crate) use reads::AgentReads;

@@ -1,0 +1,95 @@
+//! The messages between a task and its agent, after the [hello](cep_session::agent::AgentHello).
+//!
+//! | Service | From the task | From the agent |
+//! |---|---|---|
+//! | `Subscription` | One [`Subscribe`], then [`DemandChange`] | [`Status`] |
+//! | `Blocks` | | `Vec<`[`BlockHeader`]`>`, with the data and the hashes of each block as the payload |
+//! | `Reads` | [`ReadRequest`] | `Option<`[`ReadReply`]`>`, with the data as the payload. None is a heartbeat |
+//!
+//! Sets of leaves that span segments are [positions](cep_core::worker::Positions).
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::worker::Stall;
+use cep_layout::{NodeId, PeerId, RangeSet, RequestLayout, SegmentId, SegmentRecord, VersionId};
+use cep_messages::share::{JobId, JobName};
+use serde::{Deserialize, Serialize};
+
+use crate::Holders;
+use crate::pool::{FetchCounts, Refusal};
+
+/// Asks for each of the `needed` leaves once, in any order.
+#[derive(Serialize, Deserialize)]
+pub struct Subscribe {
+    pub layout: Arc<RequestLayout>,
+    pub holders: Holders,
+    pub needed: RangeSet,
+    pub stream: Option<StreamDemand>,
+    pub job: JobName,
+    pub download_limit: Option<u64>,
+    /// For how long the task has been waiting for these bytes.
+    pub waited: Duration,
+}
+
+/// The two windows of a stream.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StreamDemand {
+    /// The packed offsets, from the consumer's on, that the task has memory for.
+    pub admitted: Range<u64>,
+    /// The size of the window that `admitted` comes from.
+    pub task_window_bytes: u64,
+    /// The size of the window within which the agent may pull.
+    pub window_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum DemandChange {
+    /// The task needs these positions again.
+    Lost(RangeSet),
+    /// Replaces [`StreamDemand::admitted`].
+    Admitted(Range<u64>),
+}
+
+/// The answer to a [`Subscribe`], and then the heartbeat.
+#[derive(Serialize, Deserialize)]
+pub struct Status {
+    /// Names the subscription on its connections for blocks.
+    pub token: u128,
+    /// Whether the task lacks a leaf of which each holder is suspect or lists it as absent.
+    pub is_unsupported: bool,
+    /// What the task is waiting for, if it receives nothing.
+    pub stall: Stall,
+    pub receiver: Option<PeerId>,
+}
+
+/// Verified leaves of one segment.
+#[derive(Serialize, Deserialize)]
+pub struct BlockHeader {
+    pub segment: SegmentId,
+    pub leaves: RangeSet,
+    pub data_bytes: usize,
+    /// The size of its [`cep_proof::BlockHashes`], which follow its data.
+    pub hash_bytes: usize,
+}
+
+/// One block of a direct read.
+#[derive(Serialize, Deserialize)]
+pub struct ReadRequest {
+    pub id: u64,
+    pub version: VersionId,
+    pub segment: SegmentRecord,
+    pub holders: Vec<(NodeId, SocketAddr)>,
+    pub leaves: RangeSet,
+    pub job: JobId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ReadReply {
+    pub id: u64,
+    pub result: Result<(), Refusal>,
+    /// What the holders have sent for this read.
+    pub counts: FetchCounts,
+}

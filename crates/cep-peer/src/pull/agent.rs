@@ -1,0 +1,74 @@
+//! Stores the blocks that an agent has verified.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use cep_session::Error;
+use cep_store::worker::{WorkerStore, WriteError};
+
+use super::{Receiver, ReceiverEvent};
+use crate::agent::protocol::BlockHeader;
+
+impl Receiver {
+    /// Writes the blocks of one frame to `store`, unless their subscription `is_closed`. Returns whether
+    /// more may follow. Blocks on the disk.
+    pub(crate) fn store_agent_blocks(
+        self: &Arc<Self>,
+        store: &WorkerStore,
+        is_closed: &AtomicBool,
+        headers: &[BlockHeader],
+        mut payload: &[u8],
+    ) -> bool {
+        let _token = self.writes.token();
+        let accepted: Option<Vec<_>> = {
+            let mut state = self.state.lock();
+            // The next subscription, or the last sync, does not expect these blocks.
+            if state.is_stopped || is_closed.load(Ordering::SeqCst) {
+                return false;
+            }
+            let accept = |header: &BlockHeader| {
+                (state.worker).accept_agent_block(header.segment, &header.leaves)
+            };
+            headers.iter().map(accept).collect()
+        };
+        let Some(accepted) = accepted else {
+            return false;
+        };
+        let write = |header: &BlockHeader| {
+            let [data, hashes] = [header.data_bytes, header.hash_bytes]
+                .map(|length| payload.split_off(..length).unwrap_or_default());
+            let result = store.write_verified_block(header.segment, &header.leaves, data, hashes);
+            result.map_err(|error| match error {
+                WriteError::Io(error) => error.into(),
+                WriteError::Proof(error) => Error::failed("store a block of the agent", error),
+            })
+        };
+        let byte_counts: Vec<u64> = match headers.iter().map(write).collect() {
+            Ok(byte_counts) => byte_counts,
+            Err(error) => {
+                self.emit(ReceiverEvent::Failed(error));
+                self.stop();
+                return false;
+            }
+        };
+        for counter in [&self.received_bytes, &self.agent_bytes] {
+            counter.fetch_add(byte_counts.iter().sum(), Ordering::Relaxed);
+        }
+        self.update(|worker, now| {
+            for (block, byte_count) in accepted.into_iter().zip(byte_counts) {
+                worker.handle_agent_block(now, block, byte_count);
+            }
+        });
+        true
+    }
+
+    /// Returns those of the received bytes that came from an agent.
+    pub fn get_agent_bytes(&self) -> u64 {
+        self.agent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether [`Self::stop`] has been called.
+    pub fn is_stopped(&self) -> bool {
+        self.state.lock().is_stopped
+    }
+}

@@ -1,0 +1,381 @@
+//! `cep agent`. The scripts in `tests/faults/agent` cover the faults that take a detector's time.
+
+use std::time::Duration;
+
+use cep_agent::AgentAddress;
+use cep_peer::{Client, Config, Pattern, Read};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::harness::{Cluster, Host, Worker, assert_content, generate_bytes, wait_for, wait_until};
+use crate::revocation::{REVOKED_MESSAGE, issue_reader, revoke_name};
+
+fn load_config(cluster: &Cluster) -> Config {
+    Config::load(cluster.get_path("cluster/cluster.toml")).unwrap()
+}
+
+fn is_agent_listening(cluster: &Cluster) -> bool {
+    let address = AgentAddress::new(&load_config(cluster));
+    (std::fs::read_to_string("/proc/net/unix").unwrap()).contains(address.name())
+}
+
+fn start_agent(cluster: &Cluster, options: &str) -> Worker {
+    let agent = cluster.cep(&format!("agent {options}")).spawn();
+    wait_until("the agent's socket", || is_agent_listening(cluster));
+    agent
+}
+
+/// Returns the agents that the clients of `cluster` have started.
+fn list_started_agents(cluster: &Cluster) -> Vec<Pid> {
+    let variable = format!(
+        "CEP_CONFIG={}",
+        cluster.get_path("cluster/cluster.toml").display()
+    );
+    let entries = std::fs::read_dir("/proc").unwrap().flatten();
+    let agents = entries.filter(|entry| {
+        let read = |name| std::fs::read_to_string(entry.path().join(name)).unwrap_or_default();
+        read("cmdline").contains("agent\0--detached") && read("environ").contains(&variable)
+    });
+    (agents.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))).collect()
+}
+
+fn get_count(summary: &Value, field: &str) -> usize {
+    summary[field].as_u64().unwrap() as usize
+}
+
+/// Returns the bytes of `--range OFFSET:LENGTH:STRIDE:COUNT`.
+fn select_runs(content: &[u8], [offset, length, stride, count]: [usize; 4]) -> Vec<u8> {
+    Vec::from_iter(
+        (0..count)
+            .flat_map(|index| &content[offset + index * stride..][..length])
+            .copied(),
+    )
+}
+
+#[test]
+fn tasks_share_a_cache_that_outlasts_them_and_is_relayed() {
+    let content = generate_bytes(1, 6_000_000);
+    let cluster = Cluster::start_with_parts(&content, &[0..2_500_001, 2_500_001..content.len()]);
+    let _agent = start_agent(&cluster, "");
+    let selections = [
+        [0, 3_000_000, 3_000_000, 2],
+        [77, 640, 2880, 2000],
+        [300, 5800, 14_400, 400],
+        [2_400_000, 1, 100_003, 3],
+        [1_000_000, 2_000_001, 2_000_001, 1],
+    ];
+    let download_all = |prefix: &str| {
+        let start = |(index, [offset, length, stride, count]): (usize, [usize; 4])| {
+            let range = format!("--range {offset}:{length}:{stride}:{count}");
+            cluster
+                .cep(&format!(
+                    "get ocean@v1 --json {range} --output {prefix}{index}"
+                ))
+                .spawn()
+        };
+        let workers = Vec::from_iter(selections.into_iter().enumerate().map(start));
+        for (index, worker) in workers.into_iter().enumerate() {
+            let summary = worker.wait().expect_status(0).parse_last_line();
+            let expected = select_runs(&content, selections[index]);
+            assert_content(&cluster.get_path(format!("{prefix}{index}")), &expected);
+            let counts = ["received_bytes", "agent_bytes"].map(|field| get_count(&summary, field));
+            assert_eq!(counts, [expected.len(); 2], "{summary}");
+            // The journal has the proofs, although the task has hashed nothing.
+            cluster
+                .cep(&format!("verify {prefix}{index}"))
+                .expect_success();
+        }
+    };
+    download_all("first");
+    assert_eq!(
+        cluster
+            .cep("requests")
+            .expect_success()
+            .stdout
+            .matches("complete")
+            .count(),
+        selections.len()
+    );
+
+    cluster.kill("node-0");
+    cluster.kill("node-1");
+    download_all("second");
+
+    let command = cluster.cep("get ocean@v1 --json --output standalone");
+    let summary = command
+        .with_variable("CEP_AGENT", "off")
+        .expect_success()
+        .parse_last_line();
+    let counts = ["relayed_bytes", "agent_bytes"].map(|field| get_count(&summary, field));
+    assert_eq!(counts, [content.len(), 0]);
+    assert_content(&cluster.get_path("standalone"), &content);
+}
+
+#[test]
+fn tasks_of_a_killed_or_paused_agent_go_on_and_get_no_byte_twice() {
+    let content = generate_bytes(2, 6_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    for (signal, output) in [(Signal::KILL, "killed"), (Signal::STOP, "paused")] {
+        let agent = start_agent(&cluster, "");
+        let get = "get ocean@v1 --json --download-limit 2MB --output";
+        let stream = cluster
+            .build_script(&format!("cep {get} - > {output}.stream"))
+            .spawn();
+        let mut download = cluster.cep(&format!("{get} {output}")).spawn();
+        let request_id = download.wait_for_acknowledgement();
+        download.wait_for_progress(1);
+
+        agent.send_signal(signal);
+
+        let summary = download.wait().expect_status(0).parse_last_line();
+        assert_eq!(summary["request_id"], request_id);
+        assert_eq!(get_count(&summary, "received_bytes"), content.len());
+        assert!(
+            (1..content.len()).contains(&get_count(&summary, "agent_bytes")),
+            "{summary}"
+        );
+        stream.wait().expect_status(0);
+        assert_content(&cluster.get_path(output), &content);
+        assert_content(&cluster.get_path(format!("{output}.stream")), &content);
+    }
+}
+
+#[test]
+fn killed_task_resumes_through_the_agent() {
+    let content = generate_bytes(3, 4_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let _agent = start_agent(&cluster, "");
+    let mut first = cluster
+        .cep("get ocean@v1 --json --download-limit 1MB --output a")
+        .spawn();
+    first.wait_for_progress(500_000);
+    drop(first);
+    crate::harness::flip_byte(&cluster.get_path("a.cep/payload"), 100);
+
+    let summary = cluster
+        .cep("get ocean@v1 --json --output a")
+        .expect_success()
+        .parse_last_line();
+
+    let [resumed, from_agent] =
+        ["resumed_bytes", "agent_bytes"].map(|field| get_count(&summary, field));
+    assert!(
+        resumed >= 400_000 && resumed + from_agent == content.len(),
+        "{summary}"
+    );
+    assert_content(&cluster.get_path("a"), &content);
+}
+
+#[test]
+fn small_cache_and_tasks_that_do_not_read_delay_no_other_task() {
+    let content = generate_bytes(4, 90_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let _agent = start_agent(&cluster, "--cache-memory 32MiB");
+    let consumer = "(head -c 1; touch started; read -r <&3; cat) > stream";
+    let mut stream = cluster
+        .build_script(&format!(
+            "exec 3<&0; cep get ocean@v1 --output - | {consumer}"
+        ))
+        .spawn();
+    wait_until("the stream's first byte", || {
+        cluster.get_path("started").exists()
+    });
+    let mut paused = cluster
+        .cep("get ocean@v1 --json --download-limit 30MB --output paused")
+        .spawn();
+    paused.wait_for_acknowledgement();
+    paused.send_signal(Signal::STOP);
+
+    let summary = cluster
+        .cep("get ocean@v1 --json --output a")
+        .expect_success()
+        .parse_last_line();
+    assert_eq!(get_count(&summary, "agent_bytes"), content.len());
+
+    paused.send_signal(Signal::CONT);
+    drop(stream.take_stdin());
+    let summary = paused.wait().expect_status(0).parse_last_line();
+    assert_eq!(get_count(&summary, "agent_bytes"), content.len());
+    stream.wait().expect_status(0);
+    for output in ["a", "paused", "stream"] {
+        assert_content(&cluster.get_path(output), &content);
+    }
+}
+
+#[test]
+fn clients_start_one_agent_replace_it_and_leave_none() {
+    let content = generate_bytes(5, 5_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let start = |output| {
+        let command = cluster.cep(&format!(
+            "get ocean@v1 --json --download-limit 2MB --output {output}"
+        ));
+        (command
+            .with_variable("CEP_AGENT", "start")
+            .with_variable("CEP_AGENT_IDLE_TIMEOUT", "1s"))
+        .spawn()
+    };
+    let mut workers = ["a", "b", "c"].map(start);
+    workers
+        .iter_mut()
+        .for_each(|worker| _ = worker.wait_for_progress(1));
+    let [agent] = list_started_agents(&cluster)[..] else {
+        panic!("expected one agent");
+    };
+
+    kill_process(agent, Signal::KILL).unwrap();
+
+    for (worker, output) in workers.into_iter().zip(["a", "b", "c"]) {
+        let summary = worker.wait().expect_status(0).parse_last_line();
+        assert_eq!(
+            get_count(&summary, "agent_bytes"),
+            content.len(),
+            "{summary}"
+        );
+        assert_content(&cluster.get_path(output), &content);
+    }
+    wait_until("the exit of the agent", || {
+        list_started_agents(&cluster).is_empty()
+    });
+    assert!(!is_agent_listening(&cluster));
+}
+
+#[tokio::test]
+async fn direct_reads_are_fetched_once_and_end_with_their_credential() {
+    let content = generate_bytes(6, 3_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    issue_reader(&cluster, "leaver", "leaver", "");
+    let _agent = start_agent(&cluster, "");
+    let version = "ocean@v1".parse().unwrap();
+    let clients = [
+        "cluster/cluster.toml",
+        "cluster/cluster.toml",
+        "leaver.toml",
+    ]
+    .map(|path| Client::new(Config::load(cluster.get_path(path)).unwrap()).unwrap());
+    let rows = Pattern::new(1001, 640, [(2880, 500)]).unwrap();
+    let reads = || {
+        vec![
+            Read::range("a", 7..2_000_000),
+            Read::patterns("a", [rows.clone()]),
+        ]
+    };
+
+    let results = clients
+        .iter()
+        .map(|client| client.read_all(&version, reads()));
+    for result in futures_util::future::try_join_all(results).await.unwrap() {
+        assert!(
+            result[0] == content[7..2_000_000]
+                && result[1] == select_runs(&content, [1001, 640, 2880, 500])
+        );
+    }
+
+    let pulled_bytes: u64 = clients
+        .iter()
+        .map(|client| client.get_statistics().direct_wire_bytes)
+        .sum();
+    assert!(
+        (2_000_000..2_050_000).contains(&pulled_bytes),
+        "{pulled_bytes}"
+    );
+    revoke_name(&cluster, "leaver");
+    let error = loop {
+        match clients[2].read(&version, Read::range("a", 10..20)).await {
+            Ok(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            Err(error) => break error,
+        }
+    };
+    assert!(error.to_string().contains(REVOKED_MESSAGE), "{error}");
+    cluster.kill("node-0");
+    assert_eq!(
+        clients[0]
+            .read(&version, Read::range("a", 10..20))
+            .await
+            .unwrap(),
+        content[10..20]
+    );
+}
+
+#[test]
+fn revocation_and_cancellation_end_only_their_tasks() {
+    let content = generate_bytes(7, 20_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    issue_reader(&cluster, "leaver", "leaver", "");
+    let _agent = start_agent(&cluster, "");
+    cluster.assert_download(&content);
+    let get = "get ocean@v1 --json --download-limit 100kB --output";
+    let mut revoked = cluster
+        .cep(&format!("{get} a --config leaver.toml"))
+        .spawn();
+    let mut cancelled = cluster.cep(&format!("{get} b")).spawn();
+    let request_id = cancelled.wait_for_acknowledgement();
+    revoked.wait_for_json(|line| line["agent_bytes"].as_u64() > Some(0));
+
+    revoke_name(&cluster, "leaver");
+    let outcome = revoked.wait().expect_status(1);
+    assert!(outcome.stderr.contains(REVOKED_MESSAGE), "{outcome}");
+    cluster
+        .cep(&format!("{get} a --config leaver.toml"))
+        .expect_failure(1, &[REVOKED_MESSAGE]);
+
+    cluster
+        .cep(&format!("cancel {request_id}"))
+        .expect_success();
+    let outcome = cancelled.wait().expect_status(1);
+    assert!(outcome.stderr.contains("cancelled"), "{outcome}");
+}
+
+#[test]
+fn tasks_stay_with_their_agent_across_an_election() {
+    let content = generate_bytes(8, 5_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let _agent = start_agent(&cluster, "");
+    let mut worker = cluster
+        .cep("get ocean@v1 --json --download-limit 1MB --output a")
+        .spawn();
+    let request_id = worker.wait_for_acknowledgement();
+
+    cluster.kill(&cluster.find_leader());
+
+    let summary = worker.wait().expect_status(0).parse_last_line();
+    assert_eq!(get_count(&summary, "agent_bytes"), content.len());
+    let line = wait_for("the outcome", || {
+        let lines = cluster.cep("requests").run().stdout;
+        lines
+            .lines()
+            .find(|line| line.contains(&request_id))
+            .map(str::to_owned)
+    });
+    assert!(line.contains("complete"), "{line}");
+}
+
+#[test]
+fn agent_of_another_network_namespace_is_not_found() {
+    if !Host::is_supported() {
+        return;
+    }
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    let _agent = start_agent(&cluster, "");
+    let host = Host::create(&cluster.get_path(""), "other");
+    // Only the agent could lead from there to the schedulers.
+    let get = "--config cluster/cluster.toml get ocean@v1 --output a --timeout 1s";
+    host.cep(get).expect_failure(4, &["--timeout"]);
+}
+
+#[test]
+fn invalid_settings_and_a_second_agent_are_refused() {
+    let cluster = Cluster::start_with_replicas(1, b"content");
+    let get = cluster
+        .cep("get ocean@v1 --output a")
+        .with_variable("CEP_AGENT", "yes");
+    get.expect_failure(2, &["CEP_AGENT", "start, off"]);
+    cluster
+        .cep("agent --cache-memory 1MB")
+        .expect_failure(2, &["--cache-memory", "minimum"]);
+    let agent = start_agent(&cluster, "");
+    cluster.cep("agent").expect_failure(4, &["already running"]);
+    cluster.assert_download(b"content");
+    agent.send_signal(Signal::TERM);
+    agent.wait().expect_status(0);
+}

@@ -1,0 +1,28 @@
+# The host agent
+
+## Problem
+
+Every task was a peer of its own. With 128 tasks on a host, each byte was decrypted and verified once per task, tasks that did not overlap in time
+each fetched a copy, and the leader spent a handshake and about 7 ms of planning on each.
+
+## How tasks get their bytes
+
+`experiments/host-sharing/paths.c`: 32 processes on 8 cores each copy 128 MiB of a filled cache to a file on tmpfs. CPU seconds per GB, three runs.
+
+| Path | Per delivered GB | Filling the cache, per distinct GB |
+|---|---|---|
+| No process: a shared file with range locks | 0.74 to 0.79 | 0.49 to 0.56 |
+| Shared memory, `pread` | 0.69 to 0.76 | 0.48 to 0.59 |
+| Shared memory, `mmap` | 0.69 to 0.72 | the same |
+| `sendfile` from shared memory to a Unix socket | 0.76 to 0.80 | the same |
+| **`write` from private huge pages to a Unix socket** | 0.91 to 0.98 | 0.15 to 0.19 |
+
+Shared memory has no huge pages with the kernel's default settings, so it is three times as expensive to fill. The socket therefore costs 0.15 more per GB
+when each byte has six readers, and 0.15 less when it has one. It was chosen for what it removes:
+
+- A task holds no descriptor of the cache, so it can read nothing but what it is sent. A mapping outlives a revocation.
+- No block is pinned or validated. With `sendfile`, pages in a socket must not be reused until the task has read them.
+- The memory of a task does not include the cache.
+
+A cache without a process costs as much as shared memory does. It would leave each task its handshakes, its detector and its place in the planner, and
+could not relay after the tasks have exited.
