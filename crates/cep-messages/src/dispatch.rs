@@ -95,8 +95,10 @@ pub struct ThrottledSource {
     pub address: SocketAddr,
     /// Unless it is set, the receiver sends the node nothing. Its outstanding pulls may still be answered.
     pub is_admitted: bool,
-    /// Whether the node has recently answered no receiver. That replaces the receiver's own tests.
+    /// Whether the node has recently answered no receiver. The receiver then suspects it, and pings it.
     pub is_unresponsive: bool,
+    /// The receivers that wait for it. They share the rate of those pings.
+    pub waiter_count: u64,
     /// Whether the leader has its holdings of the receiver's version. It then lacks the receiver's lost cells.
     pub has_announced: bool,
 }
@@ -118,6 +120,8 @@ pub enum WorkerReport {
     /// The sources that have just answered after a long silence. Unlike a timeout, that shows congestion.
     /// The first report of a session adds those that an earlier leader has throttled.
     LateAnswers(Vec<SocketAddr>),
+    /// The nodes that have just answered, although the leader has called them unresponsive.
+    Answers(Vec<SocketAddr>),
     Download(Download),
 }
 
@@ -161,7 +165,9 @@ impl WorkerReport {
         match self {
             Self::Snapshot(snapshot) => snapshot.window.as_ref(),
             Self::Progress(progress) => progress.window.as_ref(),
-            Self::Unreachable(_) | Self::Download(_) | Self::LateAnswers(_) => None,
+            Self::Unreachable(_) | Self::Download(_) | Self::LateAnswers(_) | Self::Answers(_) => {
+                None
+            }
         }
     }
 }

@@ -46,7 +46,9 @@ pub use local_address::{
 };
 pub use locator::{NodeLocator, ping_node};
 pub use lookup::resolve_address;
-pub use path::{PathState, count_undelivered_bytes, get_path_state, open_data_socket};
+pub use path::{
+    PathState, count_undelivered_bytes, get_path_state, open_data_socket, set_path_timeout,
+};
 pub use ping::{answer_ping, exchange_ping, send_ping};
 pub use rate_limiter::RateLimiter;
 pub use stream::SharedStream;

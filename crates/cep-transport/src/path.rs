@@ -2,9 +2,9 @@
 //!
 //! `TCP_USER_TIMEOUT` ends a connection whose path is lost. It also ends one whose running peer has
 //! a zero window or a full accept queue, and one behind a long queue. It is therefore no evidence
-//! about the peer. Only connections to schedulers have it: they are cheap to repeat, and would miss
-//! heartbeats while their retransmissions back off. A connection to a range server has none. Its
-//! owner reads [`PathState`], and opens another beside it.
+//! about the peer. Only sessions with schedulers have it: they are cheap to repeat, and would be
+//! silent while their retransmissions back off. A connection to a range server has none, nor has one
+//! for a holder's heartbeats. Its owner reads [`PathState`], and opens another beside it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -27,7 +27,7 @@ pub(crate) async fn connect_path(address: SocketAddr) -> io::Result<TcpStream> {
 
 /// Makes the connection fail when sent data is unacknowledged for `timeout`, or for the kernel's
 /// default of many minutes.
-pub(crate) fn set_path_timeout(socket: impl AsFd, timeout: Option<Duration>) -> io::Result<()> {
+pub fn set_path_timeout(socket: impl AsFd, timeout: Option<Duration>) -> io::Result<()> {
     let timeout_ms = timeout.unwrap_or_default().as_millis() as u32;
     Ok(sockopt::set_tcp_user_timeout(socket, timeout_ms)?)
 }

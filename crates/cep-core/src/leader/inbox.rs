@@ -72,6 +72,7 @@ struct MergedReports {
     progress: Option<Progress>,
     unreachable: Option<UnreachableNodes>,
     late_sources: Option<Vec<SocketAddr>>,
+    responsive_sources: Option<Vec<SocketAddr>>,
     download: Option<Download>,
     holdings: Option<HoldingsTable>,
     upload_load: Option<UploadLoad>,
@@ -186,6 +187,9 @@ impl<A> Mailbox<A> {
             Report::Worker(WorkerReport::LateAnswers(addresses)) => {
                 reports.late_sources = Some(addresses);
             }
+            Report::Worker(WorkerReport::Answers(addresses)) => {
+                reports.responsive_sources = Some(addresses);
+            }
             Report::Worker(WorkerReport::Download(download)) => reports.download = Some(download),
             Report::Holder(HolderReport::Holdings(holdings)) => match &mut reports.holdings {
                 Some(earlier) => earlier.merge(holdings, |_| false),
@@ -203,6 +207,7 @@ impl<A> Mailbox<A> {
             .chain(reports.snapshot.map(WorkerReport::Snapshot))
             .chain(reports.progress.map(WorkerReport::Progress))
             .chain(reports.late_sources.map(WorkerReport::LateAnswers))
+            .chain(reports.responsive_sources.map(WorkerReport::Answers))
             .chain(reports.unreachable.map(WorkerReport::Unreachable))
             .chain(reports.download.map(WorkerReport::Download));
         let holder_reports = (reports.holdings.into_iter().map(HolderReport::Holdings))

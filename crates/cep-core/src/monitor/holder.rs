@@ -22,6 +22,8 @@ pub(super) struct AbsenceList {
     pub has_changed: bool,
     requested_at: Option<Duration>,
     pub is_pending: bool,
+    /// When it last changed, or was read by a watch.
+    pub used_at: Duration,
 }
 
 #[derive(Default)]
@@ -105,6 +107,16 @@ impl HolderState {
         }
     }
 
+    /// Returns the list of `version`. A new one displaces those that no watch reads any longer.
+    pub fn get_list(&mut self, time: Duration, version: VersionId) -> &mut AbsenceList {
+        if !self.lists.contains_key(&version) {
+            (self.lists).retain(|_, list| time < list.used_at + UNAVAILABLE_THRESHOLD);
+        }
+        let list = self.lists.entry(version).or_default();
+        list.used_at = time;
+        list
+    }
+
     pub fn set_revision(&mut self, revision: Option<u32>) {
         if std::mem::replace(&mut self.revision, revision) != revision {
             (self.lists.values_mut()).for_each(|list| list.has_changed = true);
@@ -153,7 +165,7 @@ impl HolderState {
         if !is_needed && self.revision.is_none() && !self.lists.contains_key(&version) {
             return false;
         }
-        let list = self.lists.entry(version).or_default();
+        let list = self.get_list(time, version);
         let interval = if list.is_pending {
             SUSPICION_TIMEOUT
         } else {

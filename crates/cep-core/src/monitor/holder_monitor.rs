@@ -86,6 +86,11 @@ impl HolderMonitor {
         (self.holders.get(&node)).is_some_and(|holder| holder.is_failing(self.time))
     }
 
+    /// Returns whether `node` has sent this process a reply within the last `duration`.
+    pub fn has_replied(&self, node: NodeId, duration: Duration) -> bool {
+        (self.holders.get(&node)).is_some_and(|it| is_recent(it.heard_at, self.time, duration))
+    }
+
     /// Returns when the lease of `node` was found expired, if that is still valid evidence.
     pub fn get_loss_time(&self, now: Duration, node: NodeId) -> Option<Duration> {
         self.holders.get(&node)?.get_loss_time(now)
@@ -117,7 +122,7 @@ impl HolderMonitor {
     pub fn handle_negative_reply(&mut self, now: Duration, node: NodeId, version: VersionId) {
         let (holder, time) = self.get_holder(now, node);
         holder.add_reply(time, true, true);
-        holder.lists.entry(version).or_default().has_changed = true;
+        holder.get_list(time, version).has_changed = true;
     }
 
     /// A connection to `node` that owed a reply has failed, or a block has failed its proof.
@@ -173,8 +178,8 @@ impl HolderMonitor {
         requested_at: Duration,
         absences: Absences,
     ) {
-        let (holder, _) = self.get_holder(now, node);
-        let list = holder.lists.entry(version).or_default();
+        let (holder, time) = self.get_holder(now, node);
+        let list = holder.get_list(time, version);
         if list.valid_at.max(list.forwarded_at) <= Some(requested_at) {
             (list.valid_at, list.is_pending) = (Some(requested_at), false);
             if *list.absences != absences {
@@ -208,11 +213,9 @@ impl HolderMonitor {
             }
         }
         for (node, forwarded) in &reply.lists {
-            let (lists, requested_at) = (
-                &mut self.get_holder(now, *node).0.lists,
-                Some(forwarded.requested_at),
-            );
-            let list = lists.entry(forwarded.version).or_default();
+            let (holder, _) = self.get_holder(now, *node);
+            let list = holder.get_list(time, forwarded.version);
+            let requested_at = Some(forwarded.requested_at);
             if list.valid_at.max(list.forwarded_at) < requested_at {
                 (list.absences, list.forwarded_at) =
                     (forwarded.absences.clone().into(), requested_at);

@@ -414,12 +414,25 @@ fn queued_holder_gets_no_request_and_is_judged_by_the_leader() {
             address: ADDRESS,
             is_admitted: false,
             is_unresponsive: is_suspect,
+            waiter_count: 1,
             has_announced: true,
         };
         reader.queued_nodes.insert(NODE, source);
         assert_eq!(reader.run(30).reported.is_empty(), !is_suspect);
     }
     assert_eq!(reader.requests, []);
+}
+
+#[test]
+fn lists_that_no_watch_reads_are_discarded() {
+    let mut reader = Reader::new(&[true]);
+    reader.refuse_segment(Absence::NotHeld);
+    for version in (2..100).map(VersionId) {
+        (reader.monitor).handle_negative_reply(reader.now, NODE, version);
+        reader.run(10);
+    }
+    let versions = Vec::from_iter(reader.monitor.holders[&NODE].lists.keys().map(|it| it.0));
+    assert_eq!(versions, [VERSION.0, 98, 99]);
 }
 
 #[test]

@@ -28,8 +28,8 @@ pub trait LeafMap {
 pub struct Scope<'a> {
     /// The positions for which a leader that is planning has no holder.
     pub lost_by_leader: Option<&'a RangeSet>,
-    /// The saturated holders for which the reader waits. They get no ping, so the leader's judgement
-    /// and their leases replace the monitor's.
+    /// The saturated holders for which the reader waits. The watch sends them no ping, so the leader's
+    /// judgement and their leases make them suspect.
     pub queued_nodes: Option<&'a BTreeMap<NodeId, ThrottledSource>>,
 }
 
@@ -76,6 +76,8 @@ struct WatchedHolder {
     withdrawn_at: Option<Duration>,
     /// Those of them that count as absent, because no list has been requested and answered since.
     unlisted: RangeSet,
+    /// Whether this reader's own evidence makes it suspect, and whether any does.
+    is_silent: bool,
     is_suspect: bool,
     is_failing: bool,
     is_queued: bool,
@@ -214,6 +216,11 @@ impl AvailabilityWatch {
         holders.filter_map(|(&node, holder)| holder.positions.intersects(positions).then_some(node))
     }
 
+    /// Iterates over the suspect holders that store any of `positions`.
+    pub fn iter_suspect_holders(&self, positions: &RangeSet) -> impl Iterator<Item = NodeId> {
+        (self.iter_holders(positions)).filter(|node| self.holders[node].is_suspect)
+    }
+
     /// Iterates over the holders that are not failing or queued, each with its address and those of
     /// `positions` that it may serve, if any.
     pub fn iter_sources(
@@ -255,6 +262,7 @@ impl AvailabilityWatch {
             holder.cut_off_at = cut_off_times.find(|&time| state.heard_at < Some(time));
             let is_new = |&(found_at, _): &_| Some(found_at) >= self.first_update_at;
             successors.extend(state.successor.filter(is_new).map(|(_, id)| (id, node)));
+            (state.lists.entry(self.version)).and_modify(|list| list.used_at = time);
             let list = state.lists.get(&self.version);
             let is_silent = state.is_overdue(time)
                 || holder.is_presumed && list.is_none_or(|list| list.valid_at.is_none())
@@ -264,7 +272,12 @@ impl AvailabilityWatch {
             let is_unrenewed =
                 time + SUSPICION_TIMEOUT >= state.leased_until && time >= self.trusted_until;
             holder.is_queued = queued.is_some();
-            holder.is_suspect = queued.map_or(is_silent, |it| it.is_unresponsive || is_unrenewed);
+            // A throttle ends an earlier suspicion only together with a sign of life.
+            holder.is_silent =
+                queued.map_or(is_silent, |_| holder.is_silent && time >= state.alive_until);
+            let has_replied = is_recent(state.heard_at, time, SUSPICION_TIMEOUT);
+            holder.is_suspect = holder.is_silent
+                || queued.is_some_and(|it| it.is_unresponsive && !has_replied || is_unrenewed);
             holder.is_failing = !holder.is_queued && state.is_failing(time);
             let withdrawn = queued.filter(|source| source.has_announced);
             let withdrawn = withdrawn.map(|_| lost.intersect(&holder.positions));

@@ -1,15 +1,16 @@
 //! The receiver's part of admission control: it reports late answers, and obeys the leader's list of
 //! throttled nodes. The list expires without a leader, so transfers need none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use cep_layout::NodeId;
 use cep_messages::dispatch::{ThrottledSource, WorkerReport};
 
 use super::window::STARVED_TIMER_DELAY;
 use super::{Action, Worker};
-use crate::monitor::SUSPICION_TIMEOUT;
+use crate::monitor::{CHECK_INTERVAL, HolderMonitor, SUSPICION_TIMEOUT};
 
 /// The time for which a silent node that has queued this worker may still answer its pulls.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
@@ -17,11 +18,22 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 /// nodes behind one link each keep one receiver, and the sum of those windows is that link's queue.
 const CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(500);
 pub(super) const CONGESTED_PULL_BYTES: u64 = 4 << 10;
+/// A slow receiver treats a new holder like a throttled one for this long, in which the leader can
+/// throttle it. A few first windows of the usual size are a queue of 10 s on a link of 12 kB/s.
+pub(super) const NEW_HOLDER_DURATION: Duration = Duration::from_secs(5);
+/// The interval of the pings of a throttled node that is suspect, and the number of its waiters that
+/// send one in each interval. More would fill a slow link, and one reply ends the suspicion of all.
+const PING_INTERVAL_MS: u64 = 6_000;
+const PING_COUNT: u64 = 6;
 
 #[derive(Default)]
 pub(super) struct ThrottledSources {
     sources: BTreeMap<SocketAddr, ThrottledSource>,
     expires_at: Duration,
+    /// Those whose holdings the leader had when it made its last list of lost cells.
+    announced_nodes: BTreeSet<NodeId>,
+    /// The number of the interval in which suspect nodes were last pinged.
+    ping_period: u64,
     /// Whether the list is from an earlier session, and the current leader has yet to learn of it.
     pub is_inherited: bool,
 }
@@ -39,6 +51,12 @@ impl ThrottledSources {
         (self.sources.values()).filter(|source| !source.is_admitted)
     }
 
+    /// A list of lost cells has arrived. It follows the list of throttled nodes of the same moment.
+    pub fn handle_lost_cells(&mut self) {
+        let announced = self.sources.values().filter(|source| source.has_announced);
+        self.announced_nodes = announced.map(|source| source.node).collect();
+    }
+
     /// An assignment has named `address`.
     pub fn admit(&mut self, address: SocketAddr) {
         if let Some(source) = self.sources.get_mut(&address) {
@@ -47,18 +65,16 @@ impl ThrottledSources {
     }
 
     /// Returns whether the source at `address`, which has `round_trip`, gets one small pull at a time.
-    pub fn is_congested(&self, address: SocketAddr, round_trip: Duration) -> bool {
-        self.contains(address) && (round_trip.is_zero() || round_trip >= CONGESTED_ROUND_TRIP)
+    pub fn is_congested(&self, address: SocketAddr, round_trip: Duration, is_new: bool) -> bool {
+        (is_new || self.contains(address))
+            && (round_trip.is_zero() || round_trip >= CONGESTED_ROUND_TRIP)
     }
 }
 
 impl Worker {
     pub(super) fn handle_throttled(&mut self, now: Duration, sources: &[ThrottledSource]) {
-        self.throttled = ThrottledSources {
-            sources: sources.iter().map(|&it| (it.address, it)).collect(),
-            expires_at: now + SUSPICION_TIMEOUT,
-            is_inherited: false,
-        };
+        self.throttled.sources = sources.iter().map(|&it| (it.address, it)).collect();
+        (self.throttled.expires_at, self.throttled.is_inherited) = (now + SUSPICION_TIMEOUT, false);
         self.leave_queued_sources(now);
     }
 
@@ -71,7 +87,10 @@ impl Worker {
         let has_lost_cells = !self.leader.repeatedly_lost.is_empty();
         let nodes = (self.throttled.sources.values())
             .filter(|source| !(source.is_admitted && has_lost_cells))
-            .map(|&source| (source.node, source));
+            .map(|&(mut source)| {
+                source.has_announced = self.throttled.announced_nodes.contains(&source.node);
+                (source.node, source)
+            });
         self.leader.queued_nodes = nodes.collect();
         self.leave_queued_sources(now);
         let mut addresses = self.sources.take_late(now);
@@ -87,6 +106,32 @@ impl Worker {
         }
         if is_reported && !addresses.is_empty() {
             let report = WorkerReport::LateAnswers(addresses);
+            self.actions.push_back(Action::Report(report));
+        }
+    }
+
+    /// The leader learns only of the paths that are in use, so no report rests on its judgement alone. A
+    /// worker pings the throttled nodes that it suspects, and tells the leader of those that answer.
+    pub(super) fn verify_throttled_nodes(&mut self, now: Duration, monitor: &mut HolderMonitor) {
+        let period = (now.as_millis() as u64 + self.seed % PING_INTERVAL_MS) / PING_INTERVAL_MS;
+        let is_due = std::mem::replace(&mut self.throttled.ping_period, period) + 1 == period;
+        let (sources, verdict) = (self.leader.queued_nodes.values(), self.watch.get_verdict());
+        if is_due && !verdict.unsupported.is_empty() {
+            for node in self.watch.iter_suspect_holders(&verdict.unsupported) {
+                let turn = period + self.seed / PING_INTERVAL_MS;
+                if let Some(source) = self.leader.queued_nodes.get(&node)
+                    && turn.is_multiple_of(source.waiter_count.div_ceil(PING_COUNT).max(1))
+                {
+                    monitor.request_ping(now, node, source.address);
+                }
+            }
+        }
+        let answered = sources.filter(|source| {
+            source.is_unresponsive && monitor.has_replied(source.node, 2 * CHECK_INTERVAL)
+        });
+        let addresses = Vec::from_iter(answered.map(|source| source.address));
+        if !addresses.is_empty() && self.reporter.is_synchronized() {
+            let report = WorkerReport::Answers(addresses);
             self.actions.push_back(Action::Report(report));
         }
     }

@@ -285,6 +285,7 @@ impl Worker {
             WorkerCommand::LostCells(cells) => {
                 let lost = self.coverage.positions.expand_cells(&cells);
                 self.leader.handle_lost_cells(now, lost);
+                self.throttled.handle_lost_cells();
             }
             WorkerCommand::Throttled(sources) => self.handle_throttled(now, &sources),
             WorkerCommand::RelayBusy => self.leader.relay_busy_at = Some(now),

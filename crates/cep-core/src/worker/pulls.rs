@@ -9,7 +9,7 @@ use std::time::Duration;
 use cep_layout::{LEAF_BYTES, NodeId, PeerId};
 use cep_messages::dispatch::Rank;
 
-use super::admission::CONGESTED_PULL_BYTES;
+use super::admission::{CONGESTED_PULL_BYTES, NEW_HOLDER_DURATION};
 use super::assignment::AssignmentKey;
 use super::sources::SourceState;
 use super::window::{PullLimits, get_queue_extension};
@@ -130,7 +130,9 @@ impl Worker {
         }
         let source = self.sources.get_mut(address)?;
         let round_trip = source.window.get_mean_round_trip();
-        let pull_bytes = match self.throttled.is_congested(address, round_trip) {
+        let is_new =
+            node.is_some() && limits.is_slow && now < source.opened_at + NEW_HOLDER_DURATION;
+        let pull_bytes = match self.throttled.is_congested(address, round_trip, is_new) {
             true => source.is_idle().then_some(CONGESTED_PULL_BYTES)?,
             false => limits.pull_bytes,
         };

@@ -113,6 +113,7 @@ impl Reporter {
             }
             WorkerReport::Unreachable(_)
             | WorkerReport::Download(_)
+            | WorkerReport::Answers(_)
             | WorkerReport::LateAnswers(_) => return,
             WorkerReport::Snapshot(_) => {
                 self.synchronized_at = now;

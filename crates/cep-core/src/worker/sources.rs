@@ -32,6 +32,7 @@ const RELAY_DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// One connection, which the driver opens on first use.
 #[derive(Default)]
 pub(super) struct SourceState {
+    pub opened_at: Duration,
     pub window: DeliveryWindow,
     pub pull_count: usize,
     /// The pulls that other sources may take over. They are not in `pull_count`.
@@ -68,11 +69,16 @@ impl SourceState {
         is_allowed
     }
 
-    /// Records that anything has arrived from the source.
-    pub fn record_answer(&mut self, now: Duration) {
+    /// Records that a packet has arrived, which may be from the source's kernel alone.
+    pub fn record_packet(&mut self, now: Duration) {
         if now >= self.heard_at + LATE_ANSWER_SILENCE {
             self.late_answer_at.get_or_insert(now);
         }
+    }
+
+    /// Records that anything has arrived from the source's process.
+    pub fn record_answer(&mut self, now: Duration) {
+        self.record_packet(now);
         (self.heard_at, self.has_answered) = (now, true);
     }
 
@@ -151,7 +157,10 @@ impl Sources {
 
     /// Returns the state of `address` for a new request.
     pub fn open(&mut self, now: Duration, address: SocketAddr) -> &mut SourceState {
-        let state = self.states.entry(address).or_default();
+        let state = self.states.entry(address).or_insert_with(|| SourceState {
+            opened_at: now,
+            ..SourceState::default()
+        });
         if state.is_idle() {
             state.heard_at = now;
         }

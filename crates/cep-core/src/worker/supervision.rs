@@ -18,6 +18,13 @@ pub(super) const FIRST_PING_DELAY: Duration = Duration::from_secs(5);
 const MAX_FIRST_PING_COUNT: usize = 8;
 
 impl Worker {
+    /// The kernel at `address` has accepted a connection. Behind a long queue, that is the first evidence.
+    pub fn handle_connected(&mut self, now: Duration, address: SocketAddr) {
+        if let Some(source) = self.sources.get_mut(address) {
+            source.record_packet(now);
+        }
+    }
+
     /// The handshake with `address` has completed, or part of a response has arrived.
     pub fn handle_activity(&mut self, now: Duration, address: SocketAddr) {
         if let Some(source) = self.sources.get_mut(address) {
@@ -79,6 +86,7 @@ impl Worker {
         let (missing, scope) = (self.coverage.get_missing(), self.leader.get_scope(now));
         (self.watch).update(now, monitor, &self.coverage.positions, &missing, scope);
         self.ping_unused_holders(now, monitor, &missing);
+        self.verify_throttled_nodes(now, monitor);
         self.update_direct_pulls(now, &missing);
         let verdict = self.watch.get_verdict();
         if self.leader.take_refresh(now, &verdict.unsupported) {

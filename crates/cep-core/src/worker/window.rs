@@ -68,6 +68,8 @@ pub struct PullLimits {
     window_bytes: u64,
     pub pull_bytes: u64,
     min_relay_pull_bytes: u64,
+    /// Whether the receiver has yet to show a rate of [`SLOW_BYTES_PER_S`].
+    pub is_slow: bool,
 }
 
 impl PullLimits {
@@ -96,6 +98,7 @@ impl PullLimits {
             window_bytes: (base_bytes + recent_bytes).max(2 * starved_pull_bytes),
             pull_bytes: 1 << pull_bytes.min(MAX_PULL_BYTES).ilog2(),
             min_relay_pull_bytes: 1 << starved_pull_bytes.ilog2(),
+            is_slow,
         }
     }
 

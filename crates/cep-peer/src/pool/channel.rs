@@ -97,8 +97,10 @@ struct AnswerSender(Mutex<Option<oneshot::Sender<Event>>>);
 
 impl Handler for AnswerSender {
     fn handle_event(self: Arc<Self>, event: Event) {
-        if !matches!(event, Event::Activity | Event::Deferred(_))
-            && let Some(sender) = self.0.lock().take()
+        if !matches!(
+            event,
+            Event::Connected | Event::Activity | Event::Deferred(_)
+        ) && let Some(sender) = self.0.lock().take()
         {
             // The exchange may have just been dropped.
             let _ = sender.send(event);

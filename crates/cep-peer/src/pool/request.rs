@@ -39,6 +39,8 @@ pub enum Request {
 
 /// What has become of the requests of a reader.
 pub enum Event {
+    /// The source's kernel has accepted the connection.
+    Connected,
     /// The handshake has completed, or bytes have arrived on a connection that owes the reader a response.
     Activity,
     /// The source has deferred the pull with this ID.

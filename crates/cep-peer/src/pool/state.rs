@@ -239,6 +239,8 @@ impl PoolState {
             if !(key.source.holder).is_some_and(|node| self.monitor.is_failing(node)) {
                 self.record_reply(now, key.source, Some(now), Some(0));
             }
+        } else {
+            (connection.pipeline).notify_readers(now, || Event::Connected, &mut self.outbox);
         }
     }
 

@@ -32,7 +32,7 @@ struct Forwarder(mpsc::UnboundedSender<Event>);
 
 impl Handler for Forwarder {
     fn handle_event(self: Arc<Self>, event: Event) {
-        if !matches!(event, Event::Activity) {
+        if !matches!(event, Event::Connected | Event::Activity) {
             let _ = self.0.send(event);
         }
     }

@@ -112,6 +112,9 @@ impl Handler for SourceHandler {
     fn handle_event(self: Arc<Self>, event: Event) {
         let (receiver, address) = (&self.receiver, self.source.address);
         match event {
+            Event::Connected => {
+                receiver.update(|worker, now| worker.handle_connected(now, address))
+            }
             Event::Activity => receiver.update(|worker, now| worker.handle_activity(now, address)),
             Event::Deferred(id) => receiver.update(|worker, now| worker.handle_deferred(now, id)),
             Event::ProbeReply => {

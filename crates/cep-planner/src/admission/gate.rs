@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::queue::{Credential, WaitQueue};
 use crate::peers::PeerKey;
 
-/// The duration of a start, and the idle time that precedes one. A late answer is reported within it.
+/// The duration of a start, and the time with few receivers that precedes one. A late answer is reported within it.
 const START_DURATION_S: f64 = 3.0;
 /// A node justifies one slot with this many sent bytes in one sample. That is two minimum windows, so
 /// the first window of a receiver, which may only have reached a queue, justifies no further receiver.
@@ -87,12 +87,13 @@ pub struct Gate {
     pub holder_count: usize,
     slots: FxHashMap<PeerKey, Slot>,
     initial_slot_count: usize,
-    /// The start of the busy period, the receivers that it may still admit, and its last completion.
+    /// The start of the busy period, the receivers that it may still admit, and its last prompt completion.
     started_at: f64,
     credit_count: usize,
     completed_at: f64,
-    /// When a slot was last released.
+    /// When a slot was last released, and when one of at least `initial_slot_count` was.
     released_at: f64,
+    busy_at: f64,
     /// The times and the sizes of the node's latest reports of sent bytes.
     sent_bytes: VecDeque<(f64, u64)>,
     /// The last evidence that the node reaches any receiver, or the end of a time without any.
@@ -114,6 +115,7 @@ impl Gate {
             credit_count: initial_slot_count,
             completed_at: 0.0,
             released_at: f64::NEG_INFINITY,
+            busy_at: f64::NEG_INFINITY,
             sent_bytes: VecDeque::new(),
             answered_at: now,
             late_receivers: VecDeque::new(),
@@ -164,7 +166,7 @@ impl Gate {
         self.slots.len().max(self.late_receivers.len()) > self.count_justified_slots(now)
     }
 
-    /// Returns whether it has used all credits, and no receiver has recently completed a cell.
+    /// Returns whether it has used all credits, and no new receiver has recently completed a cell.
     pub fn is_stalled(&self, now: f64) -> bool {
         self.credit_count == 0 && now >= self.completed_at + SAMPLE_DURATION_S
     }
@@ -199,8 +201,11 @@ impl Gate {
 
     pub fn add_load(&mut self, now: f64, receiver: PeerKey) {
         if self.is_idle(now) && self.is_attached() {
-            self.start_busy_period(now);
             self.answered_at = now;
+        }
+        // A few receivers show nothing about the capacity for many, however long they have run.
+        if self.slots.len() < self.initial_slot_count && now >= self.busy_at + START_DURATION_S {
+            self.start_busy_period(now);
         }
         let slot = self.slots.entry(receiver).or_insert_with(|| {
             self.credit_count = self.credit_count.saturating_sub(1);
@@ -274,18 +279,31 @@ impl Gate {
 
     fn start_busy_period(&mut self, now: f64) {
         (self.started_at, self.completed_at) = (now, now);
-        self.credit_count = self.initial_slot_count;
+        self.credit_count = self.initial_slot_count.saturating_sub(self.slots.len());
     }
 
     fn release_slot(&mut self, now: f64, receiver: PeerKey) {
+        if self.slots.len() >= self.initial_slot_count {
+            self.busy_at = now;
+        }
         self.slots.remove(&receiver);
         self.released_at = now;
     }
 
-    /// A completion admits a successor of its receiver and one more, so the slots double per assignment.
-    pub fn record_completion(&mut self, now: f64) {
-        self.credit_count = (self.credit_count + 2).min(self.initial_slot_count + self.slots.len());
-        (self.completed_at, self.answered_at) = (now, now);
+    /// A prompt completion admits a successor of `receiver` and one more, so the slots double per
+    /// assignment. A later one may have waited in a queue, and counts only through the node's rate.
+    pub fn record_completion(&mut self, now: f64, receiver: PeerKey) {
+        let slot = self.slots.get(&receiver);
+        if slot.is_none_or(|slot| now < slot.admitted_at + SAMPLE_DURATION_S) {
+            let credit_limit = self.initial_slot_count + self.slots.len();
+            (self.credit_count, self.completed_at) =
+                ((self.credit_count + 2).min(credit_limit), now);
+        }
+        self.record_answer(now);
+    }
+
+    pub fn record_answer(&mut self, now: f64) {
+        self.answered_at = now;
     }
 
     pub fn record_sent_bytes(&mut self, now: f64, byte_count: u64) {
@@ -399,6 +417,7 @@ impl Gate {
             address: self.address,
             is_admitted: self.slots.contains_key(&receiver),
             is_unresponsive,
+            waiter_count: (self.throttle.as_ref()).map_or(0, |it| it.queue.borrow().len() as u64),
             has_announced,
         }
     }

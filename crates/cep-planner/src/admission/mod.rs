@@ -6,7 +6,7 @@
 //!
 //! | Gate | When | Limit of the slots |
 //! |---|---|---|
-//! | Starting | At the start of a busy period | A few, and one more for each completion |
+//! | Starting | At the start of a busy period | A few, and one more for each prompt completion |
 //! | Open | Afterwards | None |
 //! | Throttled | After late answers | Halved by a late answer, doubled by a period without one |
 //!
@@ -144,9 +144,16 @@ impl Gates {
         self.update_gate(source, |gate| gate.remove_load(now, receiver));
     }
 
-    /// Records that a worker has completed cells from `source`.
-    pub fn record_completion(&mut self, now: f64, source: PeerKey) {
-        self.update_gate(source, |gate| gate.record_completion(now));
+    /// Records that the worker `receiver` has completed cells from `source`.
+    pub fn record_completion(&mut self, now: f64, source: PeerKey, receiver: PeerKey) {
+        self.update_gate(source, |gate| gate.record_completion(now, receiver));
+    }
+
+    /// Records that the node at `address` has answered a receiver.
+    pub fn record_answer(&mut self, now: f64, address: SocketAddr) {
+        if let Some(&key) = self.by_address.get(&address) {
+            self.gates[key].record_answer(now);
+        }
     }
 
     /// Records that the node of `holder` has sent `byte_count` further bytes.

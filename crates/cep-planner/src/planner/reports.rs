@@ -53,6 +53,11 @@ impl Planner {
                     self.dispatcher.apply_slot_changes(state, changes);
                 }
             }
+            WorkerReport::Answers(addresses) => {
+                for &address in addresses {
+                    self.state.gates.record_answer(self.state.now, address);
+                }
+            }
             WorkerReport::Download(_) => {}
             WorkerReport::Unreachable(nodes) => {
                 let failed_nodes = &mut self.state.histories[key].failed_nodes;
@@ -163,7 +168,7 @@ impl Planner {
             .trim((&mut state.index, &mut state.network), key);
         if state.index[key].role != Role::Stage {
             for &(source, _) in &relieved_sources {
-                state.gates.record_completion(state.now, source);
+                state.gates.record_completion(state.now, source, key);
             }
         }
         let mut ended = state.remove_assignments(key, |assignment| {

@@ -94,6 +94,49 @@ fn silence_delays_further_receivers_and_throttles_nothing() {
 }
 
 #[test]
+fn one_earlier_receiver_does_not_end_the_start() {
+    let mut cluster = Cluster::new(1, 1, &vec![vec![0]; WORKER_COUNT as usize]);
+    add_segment_worker(&mut cluster, 0);
+    run_planner_for(&mut cluster, 10.0, false);
+    for index in 1..WORKER_COUNT {
+        add_segment_worker(&mut cluster, index);
+    }
+    run_planner_for(&mut cluster, 2.5, false);
+    assert_eq!(list_assigned(&cluster).len(), 4);
+}
+
+#[test]
+fn only_a_prompt_completion_admits_further_receivers() {
+    for (delay_s, is_prompt) in [(1.0, true), (2.0, false)] {
+        let (mut cluster, _) = create_cluster();
+        cluster.run_planner();
+        run_planner_for(&mut cluster, delay_s, false);
+        let worker = list_assigned(&cluster)[0];
+        let index = (worker.0 - cluster.receivers.keys().next().unwrap().0) * SEGMENT_BYTES;
+        let report = WorkerReport::Progress(Progress {
+            completed_cells: cluster.get_cells(&(index..index + SEGMENT_BYTES).into()),
+            ..Progress::default()
+        });
+        cluster.planner.handle_report(cluster.now, worker, &report);
+        cluster.remove_peer(worker);
+        run_planner_for(&mut cluster, 0.8, false);
+        assert_eq!(list_assigned(&cluster).len() > 3, is_prompt);
+    }
+}
+
+#[test]
+fn answer_to_a_queued_receiver_ends_the_suspicion() {
+    let (mut cluster, workers) = create_cluster();
+    throttle_holder(&mut cluster);
+    run_planner_for(&mut cluster, 14.0, false);
+    let address = cluster.planner.list_throttled(cluster.now, workers[0])[0].address;
+    let report = WorkerReport::Answers(vec![address]);
+    (cluster.planner).handle_report(cluster.now, workers[0], &report);
+    let admission = get_admission(&cluster, workers[1]);
+    assert_ne!(admission, Some(Admission::Unresponsive));
+}
+
+#[test]
 fn late_answers_leave_one_receiver_and_queue_the_others() {
     let (mut cluster, workers) = create_cluster();
     run_planner_for(&mut cluster, 5.0, false);

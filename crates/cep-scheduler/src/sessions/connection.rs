@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::NodeId;
+use cep_messages::liveness::NODE_HEARTBEAT_INTERVAL;
 use cep_messages::revocation::Revocations;
 use cep_messages::session::{
     FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CALL_WEIGHT, MAX_FRAME_BYTES,
     MAX_QUEUED_MESSAGES, NO_SESSION, Notice, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
 };
 use cep_transport::{
-    Connection, Error, FrameReader, Identity, Role, read_unless_idle, write_with_heartbeats,
+    Connection, Error, FrameReader, Identity, Role, SharedStream, read_unless_idle,
+    set_path_timeout, write_with_heartbeats,
 };
 use serde::Serialize;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -85,6 +87,7 @@ pub(super) async fn serve_connection(
         queue,
         overflow: Notify::new(),
     });
+    let stream = writer.get_ref().clone();
     let leadership = sessions.0.raft.watch_leadership();
     let get_interval = || {
         if leadership.borrow().is_serving {
@@ -100,7 +103,7 @@ pub(super) async fn serve_connection(
         () = announce_revocations(&client, sessions.0.endpoint.watch_revocations()) => Ok(()),
         () = announce_node_addresses(&client, sessions) => Ok(()),
         result = write_with_heartbeats(&mut writer, &mut outgoing, heartbeat, get_interval) => result,
-        result = read_messages(sessions, &client, &mut reader) => result,
+        result = read_messages(sessions, &client, &mut reader, &stream) => result,
         () = client.overflow.notified() => {
             Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
         }
@@ -148,6 +151,7 @@ async fn read_messages(
     sessions: &Sessions,
     client: &Arc<Client>,
     reader: &mut FrameReader,
+    stream: &SharedStream,
 ) -> Result<(), Error> {
     let call_slots = Arc::new(Semaphore::new(MAX_CALL_WEIGHT));
     let (mut calls, mut table) = (JoinSet::new(), SessionTable::new(sessions));
@@ -178,6 +182,10 @@ async fn read_messages(
             }
             ToScheduler::Report(key, report) => table.forward_report(key, report),
             ToScheduler::NodeHeartbeat(heartbeat) => {
+                if node.is_none() {
+                    // Heartbeats that arrive late are still evidence, so only their absence ends it.
+                    stream.with_socket(|socket| set_path_timeout(socket, None))?;
+                }
                 // One connection adds at most one entry to the table.
                 if client.identity.role == Role::Node
                     && *node.get_or_insert(heartbeat.node) == heartbeat.node
@@ -232,11 +240,17 @@ async fn read_within_lease(
     table: &SessionTable<'_>,
     node: Option<NodeId>,
 ) -> Result<ToScheduler, Error> {
-    let mut has_lease = !table.is_empty();
-    for _ in 0..IDLE_TIMEOUT.as_secs() / LEASE_TIMEOUT.as_secs() {
-        if let Some(result) = read_unless_idle(reader, LEASE_TIMEOUT).await {
+    let (mut has_lease, mut silence) = (!table.is_empty(), Duration::ZERO);
+    while silence < IDLE_TIMEOUT {
+        // A holder's last heartbeat can be more recent than its last message here.
+        let timeout = match has_lease && node.is_some() && !silence.is_zero() {
+            true => NODE_HEARTBEAT_INTERVAL,
+            false => LEASE_TIMEOUT,
+        };
+        if let Some(result) = read_unless_idle(reader, timeout).await {
             return result;
         }
+        silence += timeout;
         if has_lease
             && sessions.0.raft.get_leadership().is_serving
             && sessions.0.liveness.is_lease_expired(node)

@@ -7,18 +7,20 @@ use std::time::{Duration, Instant};
 use cep_layout::VersionId;
 use cep_messages::liveness::{
     ForwardedList, LivenessQuery, LivenessReply, MAX_FORWARDED_RUN_COUNT, NODE_HEARTBEAT_INTERVAL,
-    NodeHeartbeat,
+    NodeHeartbeat, PATH_TIMEOUT,
 };
 use cep_messages::pull::Absences;
 use cep_messages::session::{FromScheduler, ToScheduler};
-use cep_transport::{Connection, Error};
+use cep_transport::{
+    Connection, Error, SharedStream, count_undelivered_bytes, get_path_state, set_path_timeout,
+};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::SchedulerClient;
-use super::addresses::{ReplicaAddresses, TUNNEL_SILENCE_TIMEOUT};
+use super::addresses::{ReplicaAddresses, ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
 use super::link::{Channel, Route};
 
 /// The lowest rate of a replica's clock relative to this one.
@@ -87,9 +89,17 @@ impl ReplicaAddresses {
     ) -> Infallible {
         loop {
             let mut announcements = self.watch_announcements();
-            let Err(error) = self
-                .run_heartbeat_connection(index, get_heartbeat, list_absences)
-                .await;
+            let run_connections = async {
+                let mut replica = self.connect(index).await?;
+                loop {
+                    let stream = replica.connection.writer.get_ref().clone();
+                    replica = tokio::select! {
+                        result = self.run_heartbeat_connection(index, replica, get_heartbeat, list_absences) => return result,
+                        replacement = self.replace_stalled_connection(index, &stream) => replacement?,
+                    };
+                }
+            };
+            let Err(error) = run_connections.await;
             let scheduler = &self.configured()[index];
             tracing::debug!("cannot send heartbeats to scheduler {scheduler}: {error}");
             // The node registers after an announcement. A replica that has had no heartbeat of it
@@ -99,18 +109,42 @@ impl ReplicaAddresses {
         }
     }
 
+    /// Returns a new connection to replica `index` once `stream` has had no acknowledgement for
+    /// [`PATH_TIMEOUT`]. Until then `stream` stays open: behind a queue of that length its heartbeats
+    /// still arrive and renew the lease, but no new connection succeeds.
+    async fn replace_stalled_connection(
+        &self,
+        index: usize,
+        stream: &SharedStream,
+    ) -> Result<ReplicaConnection, Error> {
+        stream.with_socket(|socket| {
+            // The kernel must not go on to deliver the heartbeats of a process that has ended.
+            socket.set_zero_linger()?;
+            set_path_timeout(socket, None)
+        })?;
+        loop {
+            sleep(NODE_HEARTBEAT_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
+            let path = stream.with_socket(|socket| get_path_state(socket))?;
+            if path.unacknowledged_duration >= Some(PATH_TIMEOUT)
+                && let Ok(replacement) = self.connect(index).await
+            {
+                return Ok(replacement);
+            }
+        }
+    }
+
     async fn run_heartbeat_connection<F: Future<Output = Option<Absences>>>(
         &self,
         index: usize,
+        mut replica: ReplicaConnection,
         get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
         list_absences: &impl Fn(VersionId) -> F,
     ) -> Result<Infallible, Error> {
-        let mut replica = self.connect(index).await?;
         let Connection { reader, writer, .. } = &mut replica.connection;
         let mut direct_path = std::pin::pin!(self.wait_for_direct_path(index));
         let mut ticks = interval(NODE_HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut announced_epoch = None;
+        let (mut announced_epoch, mut is_skipped) = (None, false);
         let mut clock: Option<(Duration, Instant)> = None;
         let mut lists = FuturesUnordered::new();
         loop {
@@ -122,7 +156,9 @@ impl ReplicaAddresses {
                     if replica.is_tunneled && clock.is_some_and(|(_, received_at)| received_at.elapsed() >= TUNNEL_SILENCE_TIMEOUT) {
                         return Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT));
                     }
-                    if let Some(mut heartbeat) = get_heartbeat() {
+                    // Heartbeats are a sixth of a link of 12 kB/s, so a path with a queue gets every other one.
+                    is_skipped = !is_skipped && clock.is_some() && writer.get_ref().with_socket(|socket| count_undelivered_bytes(socket))? > 0;
+                    if !is_skipped && let Some(mut heartbeat) = get_heartbeat() {
                         heartbeat.sent_at = clock.map(|(time, received_at)| time + received_at.elapsed());
                         heartbeat.needs_clock = replica.is_tunneled || clock.is_none_or(|(_, received_at)| received_at.elapsed() >= CLOCK_LIFETIME);
                         writer.send(&ToScheduler::NodeHeartbeat(heartbeat)).await?;

@@ -9,11 +9,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cep_layout::{Hash, RangeSet};
 use cep_proof::{GROUP_LEVEL, Node, Row};
 
 use super::binding::BACKUP_EXTENSION;
+use super::bounded_sync::sync_file_within;
 use super::file_cache::FileCache;
 use super::groups::{
     find_differences, format_groups, hash_opened_groups, hash_readable_groups, is_group_readable,
@@ -23,6 +25,10 @@ use super::scrub::direct_file::DirectFile;
 use super::segment::{Health, HeldSegment, UnsavedHashes};
 use super::source_file::{Fingerprint, SourceFile};
 use super::stored_tree::StoredTree;
+
+/// The longest wait for the sync of repaired hashes, which then count as unsaved. A check that waited
+/// for the disk of the tree file would make its intact published file count as blocked, and then as lost.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What a check reads.
 pub(super) enum CheckScope {
@@ -253,7 +259,8 @@ impl HeldSegment {
             .is_err()
             .then(|| UnsavedHashes::new(confirmed))
             .flatten();
-        let has_hashes = result.is_ok() || unsaved.is_some();
+        let write_error = (result.as_ref().err()).filter(|it| it.kind() != io::ErrorKind::TimedOut);
+        let has_hashes = write_error.is_none() || unsaved.is_some();
         *self.unsaved_hashes.lock() = unsaved.map(Arc::new);
         if let Err(error) = result {
             tracing::warn!(path = ?self.trees_path, "cannot repair hashes: {error}");
@@ -300,7 +307,7 @@ impl HeldSegment {
             .open(&self.trees_path)?;
         tree.extend_file(&file)?;
         tree.write_hashes(&file, hashes.iter().map(|(&node, &hash)| (node, hash)))?;
-        crate::files::sync_file(&file)
+        sync_file_within(file, SYNC_TIMEOUT)
     }
 
     fn log_change(&self, previous: &Health, health: &Health) {

@@ -13,6 +13,7 @@
 
 mod absences;
 mod binding;
+mod bounded_sync;
 mod check;
 mod check_lock;
 mod combined_block;

@@ -24,6 +24,7 @@ fn run_throttled(scenario: &mut Scenario, admission: Admission, duration_s: u32)
         address: get_source(index).address,
         is_admitted: admission == Admission::Admitted,
         is_unresponsive: admission == Admission::Unresponsive,
+        waiter_count: 1,
         has_announced: admission == Admission::Announced,
     });
     for _ in 0..duration_s {
@@ -100,11 +101,57 @@ fn queued_worker_sends_nothing_and_reports_nothing() {
 #[test]
 fn queued_worker_reports_a_node_that_answers_nobody() {
     let mut scenario = Scenario::new();
+    (0..2).for_each(|index| scenario.set_fault(index, Fault::Partitioned));
     run_throttled(&mut scenario, Admission::Unresponsive, 13);
     assert_ne!(scenario.list_unavailable().0, RangeSet::new());
-    assert_eq!(count_requests(&scenario), 0);
+    let is_ping = |action: &&MonitorAction| matches!(action, MonitorAction::Ping { .. });
+    let ping_count = scenario.monitor_actions.iter().filter(is_ping).count();
+    assert!((2..=6).contains(&ping_count), "{ping_count}");
+    assert_eq!(count_requests(&scenario), ping_count);
     run_throttled(&mut scenario, Admission::Queued, 1);
     assert_eq!(scenario.list_unavailable().0, RangeSet::new());
+}
+
+#[test]
+fn queued_worker_corrects_a_leader_that_suspects_a_responsive_node() {
+    let mut scenario = Scenario::new();
+    run_throttled(&mut scenario, Admission::Unresponsive, 60);
+    assert_eq!(count_reports(&scenario), 0);
+    let is_answer = |action: &Action| matches!(action, Action::Report(WorkerReport::Answers(_)));
+    assert!(scenario.count_actions(is_answer) > 0);
+}
+
+#[test]
+fn throttle_does_not_postpone_the_report_of_a_suspect_node() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Paused);
+    scenario.assign(1, SECOND_CELLS, &[1]);
+    scenario.run(15 * SECOND, &serve_all);
+    // Its delayed packets have reached another worker.
+    (scenario.heartbeats).handle_heard_nodes(scenario.now, &[NodeId(1)]);
+    run_throttled(&mut scenario, Admission::Queued, 7);
+    assert_second_segment_reported(&scenario, UnavailableReason::Unreachable);
+}
+
+#[test]
+fn lost_cells_from_before_an_announcement_are_no_withdrawal() {
+    let mut scenario = Scenario::new();
+    scenario.lost_cells = Some(SECOND_CELLS.into());
+    run_throttled(&mut scenario, Admission::Queued, 5);
+    scenario.lost_cells = None;
+    run_throttled(&mut scenario, Admission::Announced, 1);
+    assert_eq!(count_requests(&scenario), 0);
+}
+
+#[test]
+fn late_connection_is_reported_before_its_handshake() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(0, Fault::Slow(100 * SECOND));
+    scenario.assign(1, 0..24, &[0]);
+    scenario.run(2 * SECOND, &serve_all);
+    (scenario.worker).handle_connected(scenario.now, get_source(0).address);
+    scenario.run(SECOND, &serve_all);
+    assert_eq!(scenario.count_actions(is_late_report), 1);
 }
 
 #[test]
@@ -196,6 +243,16 @@ fn admitted_worker_neither_tests_a_silent_node_nor_returns_its_work() {
     let is_query = |action: &MonitorAction| matches!(action, MonitorAction::QueryLiveness(_));
     assert!(scenario.monitor_actions.iter().all(is_query));
     assert_eq!(scenario.list_shortfall_causes(), []);
+}
+
+#[test]
+fn new_holder_gets_one_small_pull_until_it_answers() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(0, Fault::Slow(100 * SECOND));
+    scenario.assign(1, 0..24, &[0]);
+    scenario.run(2 * SECOND, &serve_all);
+    let is_pull = |action: &Action| matches!(action, Action::Pull(_));
+    assert_eq!(scenario.count_actions(is_pull), 1);
 }
 
 #[test]
