@@ -77,12 +77,12 @@ pub enum CatalogCall {
         nonce: u64,
         deletes_pinned_copies: bool,
     },
-    /// Waits for a task of `node` that is not in `running`, or for a catalog generation other than
-    /// `generation`, but not for long: [`CatalogReply::Tasks`].
+    /// Waits for a task of `node` that is not in `running`, but not for long, and not if the catalog
+    /// has changed since `cursor`: [`CatalogReply::Tasks`].
     PollTasks {
         node: NodeId,
         running: Vec<TaskId>,
-        generation: Option<u64>,
+        cursor: Option<CatalogCursor>,
         /// What the tasks in `running` have checked or downloaded so far.
         processed_bytes: u64,
     },
@@ -153,10 +153,9 @@ pub enum CatalogReply {
     Sealed(VersionInfo),
     Replicated,
     Publications(BTreeSet<PublicationId>),
-    /// `generation` changes whenever a version is sealed, removed or given a replica.
     Tasks {
         tasks: Vec<(TaskId, Task)>,
-        generation: u64,
+        changes: CatalogChanges,
     },
     /// One entry for each version of the call.
     NodeVersions(Vec<NodeVersion>),
@@ -171,6 +170,31 @@ pub enum CatalogReply {
     /// Describes the node's data of the versions that the catalog has not sealed.
     UnrecordedCopies(Vec<String>),
     Reachability(Reachability),
+}
+
+/// A committed entry of the log. Terms and indexes repeat after a restore, and this does not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogCursor {
+    /// The random number that the leader of the entry's term has logged.
+    pub leader_nonce: u64,
+    pub index: u64,
+}
+
+/// The state of the catalog up to which a node knows its changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogCursor {
+    /// The number of changes up to `log`.
+    pub generation: u64,
+    pub log: LogCursor,
+}
+
+/// The changes of the catalog since the cursor of a [`CatalogCall::PollTasks`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CatalogChanges {
+    /// For the next call.
+    pub cursor: CatalogCursor,
+    /// The versions that were sealed, removed or given a replica. `None` if any may have been.
+    pub versions: Option<BTreeSet<VersionId>>,
 }
 
 /// A sealed version and some of its paths.

@@ -8,6 +8,7 @@ mod publish;
 mod requests;
 mod roofline;
 mod schedule;
+mod seals;
 mod serve;
 mod sessions;
 mod versions;
@@ -21,6 +22,8 @@ pub enum Benchmark {
     Publish(publish::Arguments),
     /// Measure what thousands of versions cost a new leader.
     Versions(versions::Arguments),
+    /// Measure the cost of a seal and a removal while versions accumulate.
+    Seals(seals::Arguments),
     /// Measure a holder's CPU cost of reading blocks and building proofs.
     Serve,
     /// Time the attachment of thousands of sessions, and their move to a new leader.
@@ -44,6 +47,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
     match benchmark {
         Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
         Benchmark::Versions(arguments) => versions::run_benchmark(&arguments),
+        Benchmark::Seals(arguments) => seals::run_benchmark(&arguments),
         Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
         Benchmark::Requests(arguments) => requests::run_benchmark(&arguments),
         Benchmark::Overload(arguments) => overload::run_benchmark(&arguments),

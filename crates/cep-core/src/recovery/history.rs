@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use cep_messages::catalog::LogCursor;
 use cep_messages::raft::LogPosition;
 use cep_messages::revocation::UnixMilliseconds;
 use serde::{Deserialize, Serialize};
@@ -72,6 +73,21 @@ impl History {
     /// Returns whether the last entry has `term`, and that term has a marker.
     pub fn has_marker(&self, term: u64) -> bool {
         self.last.term == term && self.terms.back().is_some_and(|last| last.marker.is_some())
+    }
+
+    /// Returns the last entry. No history contains the result unless that entry's term has a marker.
+    pub fn get_cursor(&self) -> LogCursor {
+        let marker = self.terms.back().and_then(|term| term.marker);
+        marker.map_or_else(LogCursor::default, |(_, marker)| LogCursor {
+            leader_nonce: marker.nonce,
+            index: self.last.index,
+        })
+    }
+
+    /// Returns whether this log is known to begin with the one that has returned `cursor`.
+    pub fn contains(&self, cursor: LogCursor) -> bool {
+        let marker = self.find_term(cursor.index).and_then(|term| term.marker);
+        marker.is_some_and(|(_, marker)| marker.nonce == cursor.leader_nonce)
     }
 
     /// Notes that all entries so far are committed.

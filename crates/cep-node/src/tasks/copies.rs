@@ -170,18 +170,19 @@ impl TaskRunner {
             return Err(error);
         }
         let info = version.clone();
-        self.write(move |writer| writer.add_pinned_copies(&info, staged))
-            .await?;
-        // The version may have been removed meanwhile.
-        self.catalog_changed.notify_one();
-        let pinned = self.store.list_pinned_segments(version.id);
-        let published = self.store.list_published_segments(version.id, false);
-        self.record_copies(
-            version,
-            pinned.intersect(segments),
-            published.intersect(segments),
-        )
-        .await
+        let id = version.id;
+        let commit = async {
+            let binding = self.write(move |writer| writer.add_pinned_copies(&info, staged));
+            let result = binding.await;
+            // The version may have been removed meanwhile.
+            self.changes.request_comparison(id.into());
+            result?;
+            let pinned = self.store.list_pinned_segments(id).intersect(segments);
+            let published = self.store.list_published_segments(id, false);
+            self.record_copies(version, pinned, published.intersect(segments))
+                .await
+        };
+        commit.await.inspect_err(|_| self.records.defer_record(id))
     }
 
     async fn record_copies(
@@ -190,12 +191,14 @@ impl TaskRunner {
         pinned: RangeSet,
         published: RangeSet,
     ) -> Result<(), Error> {
+        let versions = [version.id];
         let call = ReplicationCall::RecordCopies {
             version,
             node: self.node,
             pinned,
             published,
         };
-        self.client.call_catalog(call.into()).await.map(drop)
+        let reply = self.client.call_catalog(call.into());
+        self.changes.track_call(&versions, reply).await.map(drop)
     }
 }

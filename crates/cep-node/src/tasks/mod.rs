@@ -4,6 +4,7 @@
 //! jobs strictly in order, so a seal never overtakes an earlier publication. The checks of a
 //! seal's files and the tasks of [`copies`] take long, and run beside both.
 
+mod changes;
 mod copies;
 mod reconciliation;
 mod records;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
+use self::changes::{ChangeTracker, Scope};
 use super::fetcher::BlockFetcher;
 
 /// The delay after a failed poll or reconciliation.
@@ -50,7 +52,7 @@ pub(super) struct TaskRunner {
     disk_timeout: Duration,
     /// The tasks that are queued or running, each with the bytes that it has checked or downloaded.
     running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
-    catalog_changed: Notify,
+    changes: ChangeTracker,
     records: records::RecordQueue,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,
@@ -78,18 +80,15 @@ impl TaskRunner {
             disk_timeout,
             store,
             running: Mutex::default(),
-            catalog_changed: Notify::new(),
+            changes: ChangeTracker::default(),
             records: Default::default(),
             holdings_changed: Notify::new(),
         }
     }
 
-    /// The new leader may have a restored catalog, whose generation proves nothing.
+    /// The previous leader may have failed before it recorded a new replica.
     pub(super) fn handle_attachment(&self) {
-        self.catalog_changed.notify_one();
-        for version in self.store.list_held_versions() {
-            self.records.request_record(version);
-        }
+        self.records.request_deferred(None);
     }
 
     pub(super) async fn run(&self) -> Infallible {
@@ -128,7 +127,7 @@ impl TaskRunner {
                 if reload.await.unwrap_or(true) {
                     unread.push((version, number));
                 } else {
-                    self.catalog_changed.notify_one();
+                    self.changes.request_comparison(version.into());
                     self.records.request_record(version);
                 }
             }
@@ -138,18 +137,17 @@ impl TaskRunner {
     }
 
     async fn poll_forever(&self, enqueue: impl Fn(TaskId, Task)) -> Infallible {
-        let mut known_generation = None;
         loop {
+            let poll = self.changes.start_poll();
             let running = self.running.lock().clone();
             let counts = running.values().map(|count| count.load(Ordering::Relaxed));
             let call = CatalogCall::PollTasks {
                 node: self.node,
                 running: running.keys().copied().collect(),
                 processed_bytes: counts.sum(),
-                generation: known_generation,
+                cursor: poll.cursor,
             };
-            let Ok(CatalogReply::Tasks { tasks, generation }) =
-                self.client.call_catalog(call).await
+            let Ok(CatalogReply::Tasks { tasks, changes }) = self.client.call_catalog(call).await
             else {
                 sleep(RETRY_DELAY).await;
                 continue;
@@ -158,8 +156,12 @@ impl TaskRunner {
                 self.running.lock().entry(id).or_default();
                 enqueue(id, task);
             }
-            if known_generation.replace(generation) != Some(generation) {
-                self.catalog_changed.notify_one();
+            let doubtful = match self.changes.finish_poll(poll, changes) {
+                Scope::All => self.store.list_held_versions(),
+                Scope::Versions(versions) => Vec::from_iter(versions),
+            };
+            for version in doubtful {
+                self.records.request_record(version);
             }
         }
     }
@@ -169,12 +171,12 @@ impl TaskRunner {
             tokio::select! {
                 biased;
                 Some((id, task)) = queue.recv() => self.complete_task(id, task).await,
-                () = self.catalog_changed.notified() => {
-                    let result = self.reconcile_versions(None).await;
+                scope = self.changes.take_requested() => {
+                    let result = self.reconcile_versions(scope, None).await;
                     if let Err(error) = result.and(self.forget_failed_publications().await) {
                         tracing::warn!("cannot follow the catalog: {error}");
                         sleep(RETRY_DELAY).await;
-                        self.catalog_changed.notify_one();
+                        self.changes.request_comparison(Scope::Versions([].into()));
                     }
                 }
             }
@@ -219,15 +221,21 @@ impl TaskRunner {
                         .adopt_publication(version, publication)
                         .map(|()| layout)
                 });
-                layout.await.map(TaskOutput::Adopted)
+                let layout = layout.await;
+                // The node may have learned of a removal before it had any file of the version.
+                self.changes.request_comparison(version.into());
+                layout.map(TaskOutput::Adopted)
             }
             Task::Replicate {
                 version,
                 publication,
-            } => self
-                .add_replica(version, publication)
-                .await
-                .map(TaskOutput::Replicated),
+            } => {
+                let id = version.id;
+                let segments = self.add_replica(version, publication).await;
+                self.records.defer_record(id);
+                self.changes.request_comparison(id.into());
+                segments.map(TaskOutput::Replicated)
+            }
             Task::RetainPublications { version, recorded } => self
                 .write(move |writer| {
                     let mut states = writer.retain_publications(version, &recorded)?;
@@ -249,6 +257,7 @@ impl TaskRunner {
                 roots.await.map(TaskOutput::Roots)
             }
             Task::Bind { version } => {
+                self.records.request_deferred(Some(version.id));
                 self.bind_parts(&version).await?;
                 self.store.request_announcement(Some(version.id));
                 self.holdings_changed.notify_one();

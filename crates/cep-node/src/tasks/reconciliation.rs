@@ -3,6 +3,7 @@
 //! The catalog can go back in time, when the schedulers are restored from a backup. The absence of
 //! a version therefore justifies no deletion.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use cep_layout::{VersionId, VersionInfo};
@@ -12,56 +13,98 @@ use cep_session::catalog::call_catalog;
 use cep_store::holder::{HolderError, HolderWriter};
 
 use super::TaskRunner;
+use super::changes::Scope;
 
 impl TaskRunner {
     /// Has the catalog place on this node all that it stores, and describes what it cannot place.
     pub(super) async fn record_for_drain(&self) -> Result<Vec<String>, Error> {
-        let unsealed = self.reconcile_versions(None).await;
+        let unsealed = self.reconcile_versions(Scope::All, None).await;
         self.record_stored_copies().await?;
         let orphans = self.write(|writer| writer.list_pinned_orphans()).await?;
         let orphans = orphans.iter().map(|path| describe_lost_copies(path));
         Ok(unsealed?.into_iter().chain(orphans).collect())
     }
 
-    /// Binds the versions that were sealed, and removes those that were removed, in the node's
-    /// absence. Frees the ID `required` for an open version. Describes the data that no drain
-    /// can copy, because the catalog has not sealed its version.
+    /// Binds the versions in `scope` that were sealed, and removes those that were removed. Frees
+    /// the ID `required` for an open version. Describes the data that no drain can copy, because
+    /// the catalog has not sealed its version. What fails is requested again.
     pub(super) async fn reconcile_versions(
         &self,
+        scope: Scope,
         required: Option<VersionId>,
     ) -> Result<Vec<String>, Error> {
         let _exclusive = self.reconciliation_lock.lock().await;
-        let mut result = self.restore_orphans().await;
-        let local = self.write(|writer| writer.list_versions()).await?;
-        let states = self.fetch_states(&local).await?;
-        let mut descriptions = Vec::new();
-        for ((id, bound), state) in local.into_iter().zip(states) {
-            result = result.and(match state {
-                NodeVersion::Sealed(info) if bound.as_ref().is_none_or(|own| *own == info) => {
-                    self.retry_incomplete_record(id);
-                    self.bind_parts(&info).await
+        let orphan_result = self.restore_orphans().await;
+        let selected = match &scope {
+            Scope::All => None,
+            Scope::Versions(versions) => Some(versions.clone()),
+        };
+        let local = self.write(move |writer| writer.list_versions(selected));
+        let local = match local.await {
+            Ok(local) => local,
+            Err(error) => {
+                self.changes.request_comparison(scope);
+                return Err(error);
+            }
+        };
+        let ids = Vec::from_iter(local.iter().map(|&(id, _)| id));
+        let mut failed = BTreeSet::from_iter(ids.iter().copied());
+        let reconcile = async {
+            let (mut result, mut descriptions) = (orphan_result, Vec::new());
+            let states = self.fetch_states(&local).await?;
+            for ((id, bound), state) in local.into_iter().zip(states) {
+                let outcome = self.apply_state(id, bound, state, required == Some(id));
+                result = result.and(outcome.await.map(|description| {
+                    failed.remove(&id);
+                    descriptions.extend(description);
+                }));
+            }
+            result.map(|()| descriptions)
+        };
+        let result = self.changes.track_call(&ids, reconcile).await;
+        result.inspect_err(|_| self.changes.request_comparison(Scope::Versions(failed)))
+    }
+
+    /// Makes the files with `id`, which are `bound` to a sealed version if known, follow its `state`.
+    async fn apply_state(
+        &self,
+        id: VersionId,
+        bound: Option<VersionInfo>,
+        state: NodeVersion,
+        is_required: bool,
+    ) -> Result<Option<String>, Error> {
+        match state {
+            NodeVersion::Sealed(info) if bound.as_ref().is_none_or(|own| *own == info) => {
+                self.retry_incomplete_record(id);
+                return self.bind_parts(&info).await.map(|()| None);
+            }
+            NodeVersion::Removed(removal) => {
+                self.write(move |writer| apply_removal(writer, id, bound, removal))
+                    .await?;
+                self.records.request_deferred(Some(id));
+            }
+            NodeVersion::Open if is_required => {
+                self.write(move |writer| release_bindings(writer, id))
+                    .await?;
+            }
+            NodeVersion::Open | NodeVersion::Unknown => {
+                if let Some(info) = bound {
+                    warn_of_lost_version(&info);
                 }
-                NodeVersion::Removed(removal) => {
-                    self.write(move |writer| apply_removal(writer, id, bound, removal))
-                        .await
+                let is_open = state == NodeVersion::Open;
+                if !is_open {
+                    self.changes.record_unknown(id);
                 }
-                NodeVersion::Open if required == Some(id) => {
-                    self.write(move |writer| release_bindings(writer, id)).await
-                }
-                NodeVersion::Open | NodeVersion::Unknown => {
-                    if let Some(info) = bound {
-                        warn_of_lost_version(&info);
-                    }
-                    let is_open = state == NodeVersion::Open;
-                    let result = self.write(move |writer| describe_unsealed(writer, id, is_open));
-                    result.await.map(|text| descriptions.extend(text))
-                }
-                NodeVersion::Sealed(_) | NodeVersion::Replaced => {
-                    self.write(move |writer| writer.release_version(id)).await
-                }
-            });
+                let describe = self.write(move |writer| describe_unsealed(writer, id, is_open));
+                return describe.await;
+            }
+            NodeVersion::Sealed(_) | NodeVersion::Replaced => {
+                self.write(move |writer| writer.release_version(id)).await?;
+            }
         }
-        result.map(|()| descriptions)
+        // The directory may have contained an orphan, which the next comparison restores.
+        self.changes.request_comparison(id.into());
+        Ok(None)
     }
 
     /// Makes sure that the node has no other sealed version under `id` than `expected`, or none if
@@ -79,7 +122,7 @@ impl TaskRunner {
         if find_other().is_some()
             || (expected.is_none() && self.write(move |writer| writer.has_bindings(id)).await?)
         {
-            self.reconcile_versions(expected.is_none().then_some(id))
+            self.reconcile_versions(id.into(), expected.is_none().then_some(id))
                 .await?;
         }
         match find_other() {
@@ -103,6 +146,8 @@ impl TaskRunner {
                 self.write(move |writer| writer.restore_orphan(&path, id))
                     .await?;
                 self.records.request_record(id);
+                // It may have publications to bind.
+                self.changes.request_comparison(id.into());
             }
         }
         Ok(())

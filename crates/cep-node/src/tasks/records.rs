@@ -16,6 +16,8 @@ pub(super) struct RecordQueue {
 #[derive(Default)]
 struct RecordState {
     requested: BTreeSet<VersionId>,
+    /// The versions with a new replica, which the leader records unless it fails.
+    deferred: BTreeSet<VersionId>,
     /// The versions whose last record has omitted unserved segments, with the published segments
     /// that it had. The value is `None` if the record is running, or was refused as unsealed.
     incomplete: BTreeMap<VersionId, Option<RangeSet>>,
@@ -35,6 +37,18 @@ impl RecordQueue {
             state.requested.insert(version);
             self.has_request.notify_one();
         }
+    }
+
+    /// Postpones a record of `version` until [`Self::request_deferred`].
+    pub fn defer_record(&self, version: VersionId) {
+        self.state.lock().deferred.insert(version);
+    }
+
+    /// Requests the postponed record of `version`, or all postponed records.
+    pub fn request_deferred(&self, version: Option<VersionId>) {
+        let is_selected = |id: &VersionId| version.is_none_or(|version| *id == version);
+        let selected = Vec::from_iter(self.state.lock().deferred.extract_if(.., is_selected));
+        selected.into_iter().for_each(|id| self.request_record(id));
     }
 
     pub async fn wait_for_request(&self) {

@@ -154,13 +154,13 @@ impl CatalogService {
             CatalogCall::PollTasks {
                 node,
                 running,
-                generation,
+                cursor,
                 processed_bytes,
             } => {
                 self.check_node_owner(identity, node)?;
                 self.tasks.set_processed_bytes(node, processed_bytes);
                 self.raft
-                    .run_while_serving(self.poll_tasks(node, &running, generation))
+                    .run_while_serving(self.poll_tasks(node, &running, cursor))
                     .await
             }
             CatalogCall::PingNode { node, address } => {

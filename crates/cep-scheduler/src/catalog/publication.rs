@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cep_layout::{NodeId, VersionId, VersionInfo};
-use cep_messages::catalog::{CatalogCommand, CatalogReply, PublishRequest};
+use cep_messages::catalog::{CatalogCommand, CatalogCursor, CatalogReply, PublishRequest};
 use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 
@@ -71,11 +71,10 @@ impl CatalogService {
         &self,
         node: NodeId,
         running: &[TaskId],
-        known_generation: Option<u64>,
+        cursor: Option<CatalogCursor>,
     ) -> Result<CatalogReply, CallError> {
-        let get_generation = || self.raft.read(|state| state.catalog.get_generation());
-        let is_current = known_generation == Some(get_generation());
-        let timeout = if is_current {
+        let changed = self.raft.list_catalog_changes(cursor).versions;
+        let timeout = if changed.is_some_and(|versions| versions.is_empty()) {
             POLL_TIMEOUT
         } else {
             Duration::ZERO
@@ -84,7 +83,7 @@ impl CatalogService {
         let tasks = tasks.await.unwrap_or_default();
         Ok(CatalogReply::Tasks {
             tasks,
-            generation: get_generation(),
+            changes: self.raft.list_catalog_changes(cursor),
         })
     }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cep_core::state::ClusterState;
 use cep_messages::{
     admin::{ReplicaState, ReplicaStatus},
+    catalog::{CatalogChanges, CatalogCursor},
     epoch::Epoch,
     log::{Command, CommandResult, LeaderAge},
     session::{CallError, Leadership},
@@ -94,6 +95,21 @@ impl RaftHandle {
     pub fn read<T>(&self, function: impl FnOnce(&ClusterState) -> T) -> T {
         let state_machine = &self.0.context.storage.state_machine;
         state_machine.read(|state| function(&state.cluster))
+    }
+
+    /// Returns the changes of the catalog since `known`, in the state that this replica has applied.
+    pub fn list_catalog_changes(&self, known: Option<CatalogCursor>) -> CatalogChanges {
+        self.0.context.storage.state_machine.read(|state| {
+            let (catalog, history) = (&state.cluster.catalog, &state.history);
+            let known = known.filter(|known| history.contains(known.log));
+            CatalogChanges {
+                cursor: CatalogCursor {
+                    generation: catalog.get_generation(),
+                    log: history.get_cursor(),
+                },
+                versions: known.and_then(|known| catalog.list_changes_since(known.generation)),
+            }
+        })
     }
 
     /// Returns what this replica knows about the leader. A term has at most one leader.

@@ -311,11 +311,15 @@ impl DiskSource {
 
     fn get_mounts(&self, version: VersionId) -> Arc<Mounts<FileSystem>> {
         let read_table = || Arc::new(Mounts::read_table());
-        self.mounts
-            .lock()
-            .entry(version)
-            .or_insert_with(read_table)
-            .clone()
+        let mut mounts = self.mounts.lock();
+        // The entries of removed versions go before the table would grow.
+        if mounts.len() == mounts.capacity() && !mounts.contains_key(&version) {
+            let is_held = |version| self.store.get_cell_shift(version).is_some();
+            mounts.retain(|&version, _| is_held(version));
+            (self.uncached_lanes.lock()).retain(|&(version, _), _| is_held(version));
+            (self.damaged_at.lock()).retain(|&version, _| is_held(version));
+        }
+        mounts.entry(version).or_insert_with(read_table).clone()
     }
 
     fn get_device(&self, id: u64) -> Arc<Device> {

@@ -63,12 +63,23 @@ impl HolderWriter {
         }
     }
 
-    /// Returns the versions of which the node has files, each with its sealed identity if known.
-    pub fn list_versions(&self) -> Result<Vec<(VersionId, Option<VersionInfo>)>, HolderError> {
-        let ids = self.store.directory.list_versions()?.into_iter();
-        Ok(ids
-            .map(|id| (id, self.store.get_version_info(id)))
-            .collect())
+    /// Returns the versions of which the node has files, each with its sealed identity if known: all
+    /// of them, or those among `selected`.
+    pub fn list_versions(
+        &self,
+        selected: Option<BTreeSet<VersionId>>,
+    ) -> Result<Vec<(VersionId, Option<VersionInfo>)>, HolderError> {
+        let mut ids = match selected {
+            Some(_) => Vec::new(),
+            None => self.store.directory.list_versions()?,
+        };
+        for id in selected.into_iter().flatten() {
+            record_progress();
+            let path = self.get_version_directory(id);
+            ids.extend(fs::exists(&path).context("access", &path)?.then_some(id));
+        }
+        let describe = |id| (id, self.store.get_version_info(id));
+        Ok(ids.into_iter().map(describe).collect())
     }
 
     /// Durably adds a staged publication to the open `version`.

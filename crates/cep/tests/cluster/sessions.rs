@@ -143,7 +143,7 @@ impl Fixture {
             Call::Catalog(CatalogCall::PollTasks {
                 node,
                 running: Vec::new(),
-                generation: None,
+                cursor: None,
                 processed_bytes: 0,
             }),
             Call::Catalog(CatalogCall::CompleteTask {

@@ -64,21 +64,18 @@ async fn publish_version(publisher: &SchedulerClient, index: u64, job: &Job) -> 
 
 /// Answers the tasks of `node` until a call fails.
 async fn run_tasks(site: &Site, node: NodeId, client: &SchedulerClient) -> Result<()> {
-    let (mut known_generation, mut jobs) = (None, std::collections::HashMap::new());
+    let (mut cursor, mut jobs) = (None, std::collections::HashMap::new());
     loop {
         let poll = CatalogCall::PollTasks {
             node,
             running: Vec::new(),
-            generation: known_generation,
+            cursor,
             processed_bytes: 0,
         };
-        let CatalogReply::Tasks {
-            tasks, generation, ..
-        } = client.call_catalog(poll).await?
-        else {
+        let CatalogReply::Tasks { tasks, changes } = client.call_catalog(poll).await? else {
             bail!("the poll of node {node} has a reply of another type");
         };
-        known_generation = Some(generation);
+        cursor = Some(changes.cursor);
         for (id, task) in tasks {
             let output = match task {
                 Task::Adopt {

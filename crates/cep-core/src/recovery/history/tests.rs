@@ -34,6 +34,26 @@ fn create_converted_history(term: u64, index: u64) -> History {
 }
 
 #[test]
+fn cursor_is_contained_only_in_the_logs_that_continue_it() {
+    let backup = create_backup();
+    let lost = extend_history(&backup, 1, 2, None);
+    let elected = extend_history(&lost, 2, 9, Some(20));
+    let restored = extend_history(&backup, 2, 20, Some(30));
+    let unmarked = create_converted_history(1, 5);
+    let histories = [&backup, &lost, &elected, &restored, &unmarked];
+    for (history, expected) in histories.into_iter().zip([
+        [true, false, false, false, false],
+        [true, true, false, false, false],
+        [true, true, true, false, false],
+        [true, false, false, true, false],
+        [false; 5],
+    ]) {
+        let actual = histories.map(|other| history.contains(other.get_cursor()));
+        assert_eq!(actual, expected, "{history:?}");
+    }
+}
+
+#[test]
 fn old_logs_and_uncommitted_entries_of_one_run_do_not_diverge() {
     let backup = create_backup();
     let second = extend_history(&backup, 2, 1, None);

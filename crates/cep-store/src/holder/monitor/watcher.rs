@@ -54,6 +54,10 @@ struct Watches {
     versions: BTreeMap<VersionId, (Arc<HeldVersion>, Vec<Arc<HeldSegment>>)>,
     /// The directories that the next steps start to watch.
     queued_directories: BTreeSet<PathBuf>,
+    /// The number of the copies of `versions` in each directory.
+    copy_counts: BTreeMap<PathBuf, usize>,
+    /// The removed watches whose last events have yet to be read.
+    removed_ids: BTreeSet<i32>,
 }
 
 /// What the jobs that add watches use.
@@ -61,6 +65,8 @@ struct SharedWatches {
     inotify: OwnedFd,
     /// The paths of each watch. A bind mount gives a directory several.
     paths: Mutex<BTreeMap<i32, BTreeSet<PathBuf>>>,
+    /// The inverse of `paths`.
+    ids: Mutex<BTreeMap<PathBuf, i32>>,
     /// The segments that have no watch yet, by directory.
     unwatched: Mutex<BTreeMap<PathBuf, Vec<SegmentKey>>>,
     /// The segments that may have changed before their watch was added.
@@ -104,11 +110,8 @@ impl Watcher {
         let ids = store.list_held_versions();
         let versions = Vec::from_iter(ids.iter().filter_map(|&id| store.get_version(id)));
         self.watches.take_if(|watches| {
+            watches.retain_versions(&ids);
             !watches.read_events(&mut self.changed)
-                || watches
-                    .versions
-                    .keys()
-                    .any(|id| ids.binary_search(id).is_err())
         });
         let segment_count: usize = versions.iter().map(|held| held.segments.len()).sum();
         if self.watches.is_none() && segment_count > self.polled_count {
@@ -144,6 +147,7 @@ impl Watches {
         let shared = SharedWatches {
             inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?,
             paths: Mutex::default(),
+            ids: Mutex::default(),
             unwatched: Mutex::default(),
             unchecked: Mutex::default(),
         };
@@ -151,12 +155,42 @@ impl Watches {
             shared: Arc::new(shared),
             versions: BTreeMap::new(),
             queued_directories: BTreeSet::new(),
+            copy_counts: BTreeMap::new(),
+            removed_ids: BTreeSet::new(),
         })
+    }
+
+    /// Forgets the versions that are not among the sorted `ids`, and the watches that only they need.
+    fn retain_versions(&mut self, ids: &[VersionId]) {
+        let removed = (self.versions).extract_if(.., |id, _| ids.binary_search(id).is_err());
+        for (_, (_, copies)) in Vec::from_iter(removed) {
+            self.release_directories(&copies);
+        }
+    }
+
+    /// Subtracts `copies` from the counts, and stops watching the directories that lead to no copy.
+    fn release_directories(&mut self, copies: &[Arc<HeldSegment>]) {
+        for (directory, count) in iter_directories(copies) {
+            let remaining = self.copy_counts.entry(directory.into()).or_default();
+            *remaining -= count;
+            if *remaining > 0 {
+                continue;
+            }
+            self.copy_counts.remove(directory);
+            self.shared.unwatched.lock().remove(directory);
+            let is_unused = |ancestor: &&Path| {
+                let mut later = self.copy_counts.range(ancestor.to_path_buf()..);
+                (later.next()).is_none_or(|(path, _)| !path.starts_with(ancestor))
+            };
+            for path in directory.ancestors().take_while(is_unused) {
+                self.removed_ids.extend(self.shared.remove_watch(path));
+            }
+        }
     }
 
     /// Adds the segments that the queued events concern to `changed`. Returns false if events were
     /// lost, or if a watched directory is no longer at its path.
-    fn read_events(&self, changed: &mut BTreeSet<SegmentKey>) -> bool {
+    fn read_events(&mut self, changed: &mut BTreeSet<SegmentKey>) -> bool {
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut reader = inotify::Reader::new(&self.shared.inotify, &mut buffer);
         let (mut paths, mut is_current) = (BTreeSet::new(), true);
@@ -165,6 +199,12 @@ impl Watches {
             let Ok(event) = reader.next() else {
                 break;
             };
+            if self.removed_ids.contains(&event.wd()) {
+                if event.events().contains(ReadFlags::IGNORED) {
+                    self.removed_ids.remove(&event.wd());
+                }
+                continue;
+            }
             is_current &= !event
                 .events()
                 .intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::IGNORED | ReadFlags::MOVE_SELF);
@@ -212,7 +252,13 @@ impl Watches {
         }
         let mut copies = Vec::from_iter(held.segments.values().cloned());
         copies.sort_by(|left, right| get_path_bytes(left).cmp(get_path_bytes(right)));
-        self.versions.insert(id, (held, copies));
+        drop(unwatched);
+        for (directory, count) in iter_directories(&copies) {
+            *self.copy_counts.entry(directory.into()).or_default() += count;
+        }
+        if let Some((_, previous_copies)) = self.versions.insert(id, (held, copies)) {
+            self.release_directories(&previous_copies);
+        }
     }
 
     /// Starts to watch the next queued directories. The lookup of any path can block.
@@ -252,6 +298,7 @@ impl SharedWatches {
     fn add_watch(&self, directory: &Path, events: WatchFlags) -> bool {
         let watch = inotify::add_watch(&self.inotify, directory, events | WatchFlags::MASK_ADD);
         let record_path = |id| {
+            self.ids.lock().insert(directory.into(), id);
             self.paths
                 .lock()
                 .entry(id)
@@ -260,6 +307,29 @@ impl SharedWatches {
         };
         watch.map(record_path).is_ok()
     }
+
+    /// Returns the ID of the watch of `directory`, if that has ended because it has no other path.
+    fn remove_watch(&self, directory: &Path) -> Option<i32> {
+        let id = self.ids.lock().remove(directory)?;
+        let mut paths = self.paths.lock();
+        let aliases = paths.get_mut(&id)?;
+        aliases.remove(directory);
+        aliases.is_empty().then(|| {
+            paths.remove(&id);
+            // The kernel has removed the watch of a deleted directory.
+            let _ = inotify::remove_watch(&self.inotify, id);
+            id
+        })
+    }
+}
+
+/// Iterates over the runs of `copies` in one directory: that directory, and the run's length.
+fn iter_directories(copies: &[Arc<HeldSegment>]) -> impl Iterator<Item = (&Path, usize)> {
+    fn get_directory(copy: &HeldSegment) -> Option<&Path> {
+        copy.bound.source.path.parent()
+    }
+    let runs = copies.chunk_by(|left, right| get_directory(left) == get_directory(right));
+    runs.filter_map(|run| Some((get_directory(&run[0])?, run.len())))
 }
 
 fn get_path_bytes(copy: &HeldSegment) -> &[u8] {

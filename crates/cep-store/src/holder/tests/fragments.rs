@@ -256,7 +256,7 @@ fn truncated_hashes_of_a_fragment_are_restored() {
         pair.replica = pair.replica.restart();
     }
     pair.replica.writer.remove_version(VERSION).unwrap();
-    assert_eq!(pair.replica.writer.list_versions().unwrap(), []);
+    assert_eq!(pair.replica.writer.list_versions(None).unwrap(), []);
 }
 
 /// Has a few bytes of each of the groups 0 to 36.

@@ -409,7 +409,7 @@ fn removal_frees_the_hashes_and_keeps_the_published_file() {
     fixture.writer.remove_version(VERSION).unwrap();
 
     assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(0..41));
-    assert_eq!(fixture.writer.list_versions().unwrap(), []);
+    assert_eq!(fixture.writer.list_versions(None).unwrap(), []);
     assert_eq!(fs::read(&fixture.path).unwrap(), fixture.content);
 }
 

@@ -9,7 +9,14 @@ const FILE_COUNT: u64 = 2_000;
 fn watch_files() -> (Fixture, Monitor, PathBuf) {
     let mut fixture = Fixture::new();
     let directory = fixture.directory.path().join("outer/inner");
-    fs::create_dir_all(&directory).unwrap();
+    bind_files(&mut fixture, VERSION, &directory);
+    let mut monitor = Monitor::new(fixture.store.clone());
+    monitor.run_step();
+    (fixture, monitor, directory)
+}
+
+fn bind_files(fixture: &mut Fixture, version: VersionId, directory: &Path) {
+    fs::create_dir_all(directory).unwrap();
     let (mut builder, extent) = (ManifestBuilder::new(), Extent::from(0..1));
     let root = Row::from_bytes(&(0..1).into(), &[7])
         .fold_to(MAX_LEVEL)
@@ -21,22 +28,23 @@ fn watch_files() -> (Fixture, Monitor, PathBuf) {
             .unwrap();
     }
     let source = PublicationSource {
-        path: directory.clone(),
+        path: directory.into(),
         ..Default::default()
     };
-    fixture.publish(&source).unwrap();
+    let staged = fixture.stage(&source).unwrap();
+    fixture
+        .writer
+        .adopt_publication(version, staged.id)
+        .unwrap();
     let (manifest, ids) = (builder.finish(), 0..FILE_COUNT as u32);
     let sealed = Sealed {
-        version: manifest.get_version_info(VERSION, "ocean@v1".parse().unwrap()),
+        version: manifest.get_version_info(version, "ocean@v1".parse().unwrap()),
         files: ids.clone().map(|id| manifest.get_file_record(id)).collect(),
         segments: ids
             .map(|id| manifest.get_segment_record(id, &Placement::default()))
             .collect(),
     };
     fixture.writer.bind_parts(&sealed.get_records()).unwrap();
-    let mut monitor = Monitor::new(fixture.store.clone());
-    monitor.run_step();
-    (fixture, monitor, directory)
 }
 
 fn list_segments(fixture: &Fixture, reason: Absence) -> RangeSet {
@@ -89,4 +97,35 @@ fn move_of_an_ancestor_is_found_and_the_new_directory_is_watched() {
         list_segments(&fixture, Absence::NotHeld),
         (1999..2000).into()
     );
+}
+
+/// Returns the entry in `/proc/self/fdinfo` of the inotify watch on `directory`, if there is one.
+fn find_watch(directory: &Path) -> Option<String> {
+    let inode = std::os::unix::fs::MetadataExt::ino(&directory.metadata().unwrap());
+    let entries = fs::read_dir("/proc/self/fdinfo").unwrap().flatten();
+    let mut texts = entries.filter_map(|entry| fs::read_to_string(entry.path()).ok());
+    texts.find_map(|text| {
+        let is_match =
+            |line: &&str| line.starts_with("inotify") && line.contains(&format!(" ino:{inode:x} "));
+        text.lines().find(is_match).map(String::from)
+    })
+}
+
+#[test]
+fn removal_of_a_version_and_its_directory_keeps_the_other_watches() {
+    let (mut fixture, mut monitor, directory) = watch_files();
+    let (other, other_directory) = (VersionId(1), directory.with_file_name("other"));
+    bind_files(&mut fixture, other, &other_directory);
+    monitor.run_step();
+    let watch = find_watch(&other_directory).unwrap();
+
+    fixture.writer.remove_version(VERSION).unwrap();
+    monitor.run_step();
+    assert_eq!(find_watch(&directory), None);
+    fs::remove_dir_all(&directory).unwrap();
+    monitor.run_step();
+
+    // A new inotify instance would give the directory a lower watch descriptor.
+    assert_eq!(find_watch(&other_directory), Some(watch));
+    assert!(find_watch(directory.parent().unwrap()).is_some());
 }

@@ -1,5 +1,7 @@
 //! What nodes keep and record when the schedulers are restored from backups.
 
+use std::time::Duration;
+
 use super::*;
 
 /// Runs the shell command `script` in the directory of the stopped cluster, and starts it again.
@@ -165,4 +167,27 @@ fn unrecorded_copies_of_a_dead_node_fail_its_drain_and_outlast_a_plain_removal()
         &list_orphans(&cluster, "target")[0].join("1.data"),
         &content,
     );
+}
+
+#[test]
+fn running_node_records_its_replica_again_when_a_backup_has_as_many_changes() {
+    let (cluster, content) = start_cluster();
+    let replace_disk = |script: &str| {
+        cluster.kill("scheduler-0");
+        cluster.build_script(script).expect_success();
+        cluster.restart_missing();
+    };
+    seal_file(&cluster, &content);
+    replace_disk("cp -a cluster/scheduler-0 older");
+    cluster.publish_part("other@v1", "b", 0, b"other", 0..5);
+    cluster.cep("seal other@v1").expect_success();
+    replace_disk("mv cluster/scheduler-0 newer && mv older cluster/scheduler-0");
+    publish_file(&cluster, 1, &content);
+    // The polls of this time confirm the replica's record.
+    std::thread::sleep(Duration::from_secs(3));
+
+    replace_disk("rm -r cluster/scheduler-0 && mv newer cluster/scheduler-0");
+
+    cluster.kill("node-0");
+    cluster.assert_download(&content);
 }
