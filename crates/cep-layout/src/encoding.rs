@@ -60,7 +60,7 @@ macro_rules! implement_serde_as_bytes {
 
         impl<'de> serde::Deserialize<'de> for $name {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                let bytes = serde_bytes::ByteBuf::deserialize(deserializer)?;
+                let bytes: std::borrow::Cow<[u8]> = serde_bytes::deserialize(deserializer)?;
                 Self::decode(&bytes).map_err(serde::de::Error::custom)
             }
         }

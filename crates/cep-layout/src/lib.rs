@@ -34,14 +34,14 @@ pub use format::format_ranges;
 pub use ids::*;
 pub use limits::*;
 pub use location::Location;
-pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry, trim_path};
+pub use manifest::{Cell, Manifest, ManifestBuilder, PathEntry, count_common_bytes, trim_path};
 pub use names::{VersionName, validate_file_name};
 pub use parse::{
     MAX_SELECTION_FILE_BYTES, ParseError, SelectionFile, parse_duration, parse_selection_file,
     parse_size,
 };
 pub use pattern::{NamedPattern, Pattern};
-pub use placement::{ClassId, Placement};
+pub use placement::{ClassId, Placement, PlacementBuilder};
 pub use range_set::{RangeSet, intersect_ranges};
 pub use records::{CellGrid, FileRecord, RecordCursor, RecordPage, SegmentRecord, VersionInfo};
 pub use request_layout::RequestLayout;

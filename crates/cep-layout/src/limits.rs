@@ -9,9 +9,11 @@ pub const MAX_SEGMENT_BYTES: u64 = 1 << 30;
 /// The largest file length and range end. The sum of two offsets cannot overflow.
 pub const MAX_FILE_BYTES: u64 = 1 << 60;
 /// The largest number of files in a version.
-pub const MAX_FILE_COUNT: usize = 1 << 24;
+pub const MAX_FILE_COUNT: usize = 1 << 26;
 /// The largest number of segments in a version.
-pub const MAX_SEGMENT_COUNT: usize = 1 << 26;
+pub const MAX_SEGMENT_COUNT: usize = 1 << 27;
+/// The largest number of files that the overlapping items of a selection name, with repetitions.
+pub const MAX_OVERLAPPING_FILE_COUNT: u64 = 1 << 25;
 /// The largest length of a file name, including its directories.
 pub const MAX_FILE_NAME_BYTES: usize = 4096;
 /// The largest length of each half of `NAME@VERSION`.

@@ -53,16 +53,14 @@ impl fmt::Display for VersionName {
 
 /// Checks that `name` is a relative path that cannot escape the directory it is joined to.
 pub fn validate_file_name(name: &str) -> Result<(), LayoutError> {
+    let iter_components = || name.as_bytes().split(|&byte| byte == b'/');
     let reason = if name.len() > MAX_FILE_NAME_BYTES {
         "it is longer than 4096 bytes"
     } else if name.contains('\0') {
         "it contains a NUL character"
-    } else if name
-        .split('/')
-        .any(|component| matches!(component, "" | "." | ".."))
-    {
+    } else if iter_components().any(|component| matches!(component, b"" | b"." | b"..")) {
         "expected a relative path without empty, \".\" or \"..\" components"
-    } else if name.split('/').any(|component| component.len() > 255) {
+    } else if name.len() > 255 && iter_components().any(|component| component.len() > 255) {
         "a path component is longer than 255 bytes"
     } else {
         return Ok(());

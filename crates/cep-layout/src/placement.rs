@@ -81,24 +81,44 @@ impl Placement {
     }
 }
 
+/// Builds a [`Placement`] in the order of the segment IDs.
+#[derive(Default)]
+pub struct PlacementBuilder {
+    placement: Placement,
+    class_ids: HashMap<Vec<NodeId>, ClassId>,
+    holders: Vec<NodeId>,
+}
+
+impl PlacementBuilder {
+    /// Appends a segment. `holders` may have any order, and repetitions.
+    pub fn add_segment(&mut self, holders: impl IntoIterator<Item = NodeId>) {
+        self.holders.clear();
+        self.holders.extend(holders);
+        self.holders.sort_unstable();
+        self.holders.dedup();
+        let classes = &mut self.placement.classes;
+        let class = self.class_ids.get(&self.holders).copied();
+        let class = class.unwrap_or_else(|| {
+            let class = classes.len() as ClassId;
+            self.class_ids.insert(self.holders.clone(), class);
+            classes.push(self.holders.clone());
+            class
+        });
+        self.placement.segment_classes.push(class);
+    }
+
+    pub fn finish(mut self) -> Placement {
+        self.placement.segment_classes.shrink_to_fit();
+        self.placement
+    }
+}
+
 /// Collects the holders of each segment, in the order of the segment IDs.
 impl<H: IntoIterator<Item = NodeId>> FromIterator<H> for Placement {
     fn from_iter<I: IntoIterator<Item = H>>(holder_sets: I) -> Self {
-        let mut placement = Self::default();
-        let mut class_ids = HashMap::new();
-        let mut holders = Vec::new();
-        for holder_set in holder_sets {
-            holders.clear();
-            holders.extend(holder_set);
-            holders.sort_unstable();
-            holders.dedup();
-            if !class_ids.contains_key(&holders) {
-                class_ids.insert(holders.clone(), placement.classes.len() as ClassId);
-                placement.classes.push(holders.clone());
-            }
-            placement.segment_classes.push(class_ids[&holders]);
-        }
-        placement
+        let mut builder = PlacementBuilder::default();
+        (holder_sets.into_iter()).for_each(|holders| builder.add_segment(holders));
+        builder.finish()
     }
 }
 

@@ -182,7 +182,7 @@ fn unite_by_file(items: Vec<SelectionItem>) -> Result<Vec<SelectionItem>, Layout
     check_limit(
         "file count of overlapping selection items",
         pair_count,
-        2 * MAX_FILE_COUNT as u64,
+        crate::MAX_OVERLAPPING_FILE_COUNT,
     )?;
     let mut pairs: Vec<_> = items
         .iter()

@@ -338,6 +338,7 @@ pub enum CatalogCommand {
         version: VersionId,
         attempt: TaskId,
         index: u32,
+        #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
     /// Seals the version with the chunks of `attempt`, if the version still has `revision`:

@@ -1,5 +1,6 @@
 //! The binary encoding of every wire message and log entry: postcard, without trailing bytes.
 
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 /// The version of the wire protocol. Both ends of a connection must use the same value.
@@ -38,6 +39,62 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("message types are serializable with postcard");
 }
 
+/// Passes the encoding of `value` to `write`, in chunks of `chunk_bytes` and a shorter last one. Stops
+/// at the first error of `write`. Panics like [`encode_into`].
+pub fn encode_in_chunks<T: Serialize + ?Sized, E>(
+    value: &T,
+    chunk_bytes: usize,
+    write: impl FnMut(&[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut error = None;
+    let writer = ChunkWriter {
+        chunk: Vec::with_capacity(chunk_bytes),
+        chunk_bytes,
+        write,
+        error: &mut error,
+    };
+    let result = postcard::serialize_with_flavor(value, writer);
+    error.map_or(Ok(()), Err)?;
+    result.expect("message types are serializable with postcard");
+    Ok(())
+}
+
+struct ChunkWriter<'a, W, E> {
+    chunk: Vec<u8>,
+    chunk_bytes: usize,
+    write: W,
+    error: &'a mut Option<E>,
+}
+
+impl<W: FnMut(&[u8]) -> Result<(), E>, E> ChunkWriter<'_, W, E> {
+    #[cold]
+    fn write_chunk(&mut self) -> postcard::Result<()> {
+        *self.error = (self.write)(&self.chunk).err();
+        self.chunk.clear();
+        match self.error {
+            None => Ok(()),
+            Some(_) => Err(postcard::Error::SerializeBufferFull),
+        }
+    }
+}
+
+impl<W: FnMut(&[u8]) -> Result<(), E>, E> Flavor for ChunkWriter<'_, W, E> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        if self.chunk.len() == self.chunk_bytes {
+            self.write_chunk()?;
+        }
+        self.chunk.push(byte);
+        Ok(())
+    }
+
+    fn finalize(mut self) -> postcard::Result<()> {
+        self.write_chunk()
+    }
+}
+
 /// Decodes one value that occupies all of `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     let length = bytes.len();
@@ -65,6 +122,21 @@ mod tests {
         bytes.push(0);
         let extended = decode::<(u64, String)>(&bytes);
         assert!(matches!(extended, Err(DecodeError::TrailingBytes { .. })));
+    }
+
+    #[test]
+    fn chunks_form_the_encoding_and_stop_at_an_error() {
+        let (value, mut chunks) = ((300u64, "ocean"), Vec::new());
+        for (accepted_count, expected) in [(3, Ok(())), (1, Err("full")), (2, Err("full"))] {
+            chunks.clear();
+            let result = encode_in_chunks(&value, 3, |chunk| {
+                chunks.push(chunk.to_vec());
+                (chunks.len() <= accepted_count).then_some(()).ok_or("full")
+            });
+            assert_eq!(result, expected);
+            let encoding = encode(&value);
+            assert!(chunks.iter().eq(encoding.chunks(3).take(accepted_count + 1)));
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ pub mod epoch;
 pub mod holdings_table;
 pub mod liveness;
 pub mod log;
+pub mod part_list;
 pub mod publication;
 pub mod published_files;
 pub mod pull;
@@ -18,4 +19,4 @@ pub mod revocation;
 pub mod session;
 pub mod share;
 
-pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_into};
+pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_in_chunks, encode_into};

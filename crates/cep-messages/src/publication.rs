@@ -10,6 +10,8 @@ use std::str::FromStr;
 use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
 use serde::{Deserialize, Serialize};
 
+use crate::part_list::PartList;
+pub use crate::part_list::PartSummary;
 use crate::replication::{CopyReport, CopyTask};
 use crate::session::CallError;
 
@@ -178,18 +180,6 @@ pub type TaskResult = Result<TaskOutput, CallError>;
 /// Consecutive parts of a node, in the order of their file names.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PartPage {
-    pub parts: Vec<PartSummary>,
+    pub parts: PartList,
     pub is_last: bool,
-}
-
-/// Published bytes of one file, within one aligned window of the largest segment size.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PartSummary {
-    /// The name of the file in the version.
-    pub name: String,
-    /// The length of the whole file.
-    pub file_length: u64,
-    pub extent: Extent,
-    /// The root of a segment that equals `extent`; meaningless if the file is empty.
-    pub root: Hash,
 }

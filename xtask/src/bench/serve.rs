@@ -79,6 +79,7 @@ fn create_store(directory: &Path) -> Result<Arc<HolderStore>> {
     )?;
     writer.adopt_publication(VERSION, staged.id)?;
     let parts = writer.list_parts(VERSION, 0)?.check_files()?.parts;
+    let parts = parts.into_parts().collect::<Result<Vec<_>, _>>()?;
     let mut builder = ManifestBuilder::new();
     builder.add_file(
         "a",

@@ -1,56 +1,57 @@
 //! The computation of a seal: from the nodes' parts to a manifest and a placement.
 //!
-//! [`Assembly::new`] cuts the parts into segments. A segment that equals a part has that part's
-//! root; for the others it lists queries to the nodes. [`Assembly::finish`] takes their answers and
-//! requires all parts that cover a segment to yield the same root.
+//! [`Assembly::new`] merges the nodes' sorted parts, and cuts one file at a time into segments. A segment
+//! that equals a part has that part's root; for the others it lists queries to the nodes. Only those
+//! need memory beside the manifest. [`Assembly::finish`] takes their answers and requires all parts
+//! that cover a segment to yield the same root.
 
 use std::sync::Arc;
 
 use cep_layout::{
-    CutError, Extent, Hash, ManifestBuilder, NodeId, PartOrder, cut_ordered_parts, format_ranges,
+    CutError, Extent, Hash, MAX_SEGMENT_BYTES, ManifestBuilder, NodeId, PartOrder,
+    PlacementBuilder, SegmentCut, SegmentId, cut_ordered_parts, format_ranges,
 };
 use cep_messages::catalog::SealOptions;
-use cep_messages::publication::{PartIndex, PartSummary};
+use cep_messages::publication::PartIndex;
 
+use super::inventory::{Inventory, ListedPart, PartMerger};
 use super::{SealError, SealedContent};
 
-/// The current parts of one node.
-pub struct Inventory {
-    pub node: NodeId,
-    /// Identifies the node in error messages.
-    pub label: String,
-    pub parts: Vec<PartSummary>,
-}
-
-/// A part, by the index of its inventory and its index there.
+/// One part's root of a segment.
 #[derive(Clone, Copy)]
-struct PartReference {
+struct RootSource {
     inventory: usize,
-    part: PartIndex,
+    root: Root,
 }
 
-/// Where one part's root of a segment comes from.
-enum RootSource {
-    Part(PartReference),
-    Query { inventory: usize, index: usize },
+#[derive(Clone, Copy)]
+enum Root {
+    Known(Hash),
+    /// The index of the answer among those of the inventory.
+    Queried(usize),
 }
 
-struct PlannedSegment {
+/// A segment with a root that a node must compute, or with roots that disagree.
+struct UnverifiedSegment {
+    id: SegmentId,
+    file_name: String,
     extent: Extent,
-    roots: Vec<RootSource>,
+    sources: Vec<RootSource>,
 }
 
-struct PlannedFile {
-    /// Has the name and the length.
-    first_part: PartReference,
-    segments: Vec<PlannedSegment>,
+/// The node of an inventory, and the roots that it must compute.
+struct Contributor {
+    node: NodeId,
+    label: String,
+    queries: Vec<(PartIndex, Extent)>,
 }
 
 /// A version that has been cut into segments, and awaits some of their roots.
 pub struct Assembly {
-    inventories: Vec<Inventory>,
-    files: Vec<PlannedFile>,
-    queries: Vec<Vec<(PartIndex, Extent)>>,
+    contributors: Vec<Contributor>,
+    manifest: ManifestBuilder,
+    placement: PlacementBuilder,
+    unverified: Vec<UnverifiedSegment>,
 }
 
 impl Assembly {
@@ -65,167 +66,143 @@ impl Assembly {
         options: SealOptions,
         order: PartOrder,
     ) -> Result<Self, SealError> {
-        let mut references: Vec<_> = inventories
-            .iter()
-            .enumerate()
-            .flat_map(|(inventory, Inventory { parts, .. })| {
-                (0..parts.len() as PartIndex).map(move |part| PartReference { inventory, part })
-            })
-            .collect();
-        let get_name = |reference: &PartReference| &get_part(&inventories, *reference).name;
-        references.sort_by_key(get_name);
-        let mut queries = vec![Vec::new(); inventories.len()];
-        let mut files = Vec::new();
-        let mut error = SealError::default();
-        for parts in references.chunk_by(|left, right| get_name(left) == get_name(right)) {
-            match plan_file(&inventories, parts, order, &mut queries) {
-                Ok(file) => files.push(file),
-                Err(cause) => {
-                    error.add_problem(format_args!("file {:?}: {cause}", get_name(&parts[0])));
-                }
-            }
+        let contributors = inventories.iter().map(|inventory| Contributor {
+            node: inventory.node,
+            label: inventory.label.clone(),
+            queries: Vec::new(),
+        });
+        let mut assembly = Self {
+            contributors: contributors.collect(),
+            manifest: ManifestBuilder::new(),
+            placement: PlacementBuilder::default(),
+            unverified: Vec::new(),
+        };
+        let (mut merger, mut parts) = (PartMerger::new(inventories)?, Vec::new());
+        let (mut error, mut is_valid) = (SealError::default(), true);
+        let (mut file_count, mut byte_count) = (0, 0u64);
+        while merger.read_file(&mut parts)? {
+            let first = &parts[0].summary;
+            file_count += 1;
+            byte_count = byte_count.saturating_add(first.file_length);
+            // After a problem, the other files are only examined for further ones.
+            let result = match assembly.cut_file(&parts, order) {
+                Ok(cuts) if is_valid => assembly.add_file(&parts, cuts),
+                Ok(_) => Ok(()),
+                Err(cause) => Err(format!("file {:?}: {cause}", first.name)),
+            };
+            is_valid &= result.map_err(|text| error.add_problem(text)).is_ok();
         }
         error.into_result()?;
-        let assembly = Self {
-            inventories,
-            files,
-            queries,
-        };
-        assembly.check_totals(options)?;
+        if file_count == 0 {
+            return Err(SealError::from_problem("no file has been published"));
+        }
+        SealError::check_totals(file_count, byte_count, options)?;
         Ok(assembly)
     }
 
     /// Iterates over the nodes, each with the segments whose roots it must compute.
     pub fn iter_queries(&self) -> impl Iterator<Item = (NodeId, &[(PartIndex, Extent)])> {
-        let nodes = self.inventories.iter().map(|inventory| inventory.node);
-        nodes.zip(self.queries.iter().map(Vec::as_slice))
+        let contributors = self.contributors.iter();
+        contributors.map(|contributor| (contributor.node, &contributor.queries[..]))
     }
 
     /// Builds the manifest. `answers` has the roots in the order of [`Self::iter_queries`].
-    pub fn finish(self, answers: &[Vec<Hash>]) -> Result<SealedContent, SealError> {
-        if !answers
-            .iter()
-            .map(Vec::len)
-            .eq(self.queries.iter().map(Vec::len))
-        {
+    pub fn finish(mut self, answers: &[Vec<Hash>]) -> Result<SealedContent, SealError> {
+        let query_counts = self.iter_queries().map(|(_, queries)| queries.len());
+        if !answers.iter().map(Vec::len).eq(query_counts) {
             return Err(SealError::from_problem(
                 "a node returned the wrong number of roots",
             ));
         }
-        let get_root = |source: &RootSource| match *source {
-            RootSource::Part(part) => get_part(&self.inventories, part).root,
-            RootSource::Query { inventory, index } => answers[inventory][index],
+        let get_root = |source: &RootSource| match source.root {
+            Root::Known(root) => root,
+            Root::Queried(index) => answers[source.inventory][index],
         };
-        let mut builder = ManifestBuilder::new();
         let mut error = SealError::default();
-        for file in &self.files {
-            let PartSummary {
-                name, file_length, ..
-            } = get_part(&self.inventories, file.first_part);
-            let segments = file.segments.iter().map(|segment| {
-                let (first, root) = (&segment.roots[0], get_root(&segment.roots[0]));
-                if let Some(other) = segment.roots.iter().find(|other| get_root(other) != root) {
-                    let [first, other] = [first, other].map(|source| self.get_inventory(source));
-                    error.add_problem(format_args!(
-                        "file {name:?}: the replicas on {} and {} disagree in {}{}",
-                        first.label,
-                        other.label,
-                        segment.extent.format_runs(),
-                        explain_conflict(first, other),
-                    ));
-                }
-                (segment.extent.clone(), root)
-            });
-            builder
-                .add_file(name, *file_length, segments)
-                .map_err(SealError::from_problem)?;
+        for segment in &self.unverified {
+            let (first, root) = (&segment.sources[0], get_root(&segment.sources[0]));
+            if let Some(other) = segment.sources.iter().find(|other| get_root(other) != root) {
+                let [first, other] = [first, other].map(|one| &self.contributors[one.inventory]);
+                error.add_problem(format_args!(
+                    "file {:?}: the replicas on {} and {} disagree in {}{}",
+                    segment.file_name,
+                    first.label,
+                    other.label,
+                    segment.extent.format_runs(),
+                    explain_conflict(first, other),
+                ));
+            }
+            self.manifest.set_root(segment.id, root);
         }
         error.into_result()?;
-        let segments = self.files.iter().flat_map(|file| &file.segments);
-        let holders = segments.map(|segment| {
-            segment
-                .roots
-                .iter()
-                .map(|source| self.get_inventory(source).node)
-        });
         Ok(SealedContent {
-            manifest: Arc::new(builder.finish()),
-            placement: Arc::new(holders.collect()),
+            manifest: Arc::new(self.manifest.finish()),
+            placement: Arc::new(self.placement.finish()),
         })
     }
 
-    fn get_inventory(&self, source: &RootSource) -> &Inventory {
-        let (RootSource::Part(PartReference { inventory, .. })
-        | RootSource::Query { inventory, .. }) = *source;
-        &self.inventories[inventory]
-    }
-
-    fn check_totals(&self, options: SealOptions) -> Result<(), SealError> {
-        if self.files.is_empty() {
-            return Err(SealError::from_problem("no file has been published"));
+    fn cut_file(&self, parts: &[ListedPart], order: PartOrder) -> Result<Vec<SegmentCut>, String> {
+        let length = parts[0].summary.file_length;
+        if let Some(other) = parts.iter().find(|part| part.summary.file_length != length) {
+            let other_length = other.summary.file_length;
+            let [first, other] = [&parts[0], other].map(|part| &self.contributors[part.inventory]);
+            return Err(format!(
+                "its size is {length} bytes on {} but {other_length} bytes on {}{}",
+                first.label,
+                other.label,
+                explain_conflict(first, other),
+            ));
         }
-        let lengths = self.files.iter();
-        let lengths = lengths.map(|file| get_part(&self.inventories, file.first_part).file_length);
-        let byte_count = lengths.fold(0, u64::saturating_add);
-        SealError::check_totals(self.files.len() as u64, byte_count, options)
-    }
-}
-
-fn get_part(inventories: &[Inventory], reference: PartReference) -> &PartSummary {
-    &inventories[reference.inventory].parts[reference.part as usize]
-}
-
-/// Cuts the file of `parts`, and adds a query for each root that no part already has.
-fn plan_file(
-    inventories: &[Inventory],
-    parts: &[PartReference],
-    order: PartOrder,
-    queries: &mut [Vec<(PartIndex, Extent)>],
-) -> Result<PlannedFile, String> {
-    let first_part = parts[0];
-    let get_length = |part: &PartReference| get_part(inventories, *part).file_length;
-    let length = get_length(&first_part);
-    if let Some(other) = parts.iter().find(|part| get_length(part) != length) {
-        let other_length = get_length(other);
-        let [first, other] = [first_part, *other].map(|part| &inventories[part.inventory]);
-        return Err(format!(
-            "its size is {length} bytes on {} but {other_length} bytes on {}{}",
-            first.label,
-            other.label,
-            explain_conflict(first, other),
-        ));
-    }
-    let extents: Vec<_> = parts
-        .iter()
-        .map(|part| get_part(inventories, *part).extent.clone())
-        .collect();
-    let cuts = cut_ordered_parts(length, &extents, order)
-        .map_err(|error| describe_cut_error(error, length))?;
-    let segments = cuts.into_iter().map(|cut| {
-        let roots = cut.parts.iter().map(|&index| {
-            if extents[index].byte_count() == cut.extent.byte_count() {
-                return RootSource::Part(parts[index]);
+        // Nearly all files of a large version are one segment.
+        if (1..=MAX_SEGMENT_BYTES).contains(&length) {
+            let extent = Extent::from(0..length);
+            if parts.iter().all(|part| part.summary.extent == extent) {
+                let parts = (0..parts.len()).collect();
+                return Ok(vec![SegmentCut { extent, parts }]);
             }
-            let PartReference { inventory, part } = parts[index];
-            queries[inventory].push((part, cut.extent.clone()));
-            RootSource::Query {
-                inventory,
-                index: queries[inventory].len() - 1,
+        }
+        let extents = Vec::from_iter(parts.iter().map(|part| part.summary.extent.clone()));
+        cut_ordered_parts(length, &extents, order).map_err(|error| describe_cut_error(error, length))
+    }
+
+    /// Appends the file of `parts`, and adds a query for each root that no part already has.
+    fn add_file(&mut self, parts: &[ListedPart], cuts: Vec<SegmentCut>) -> Result<(), String> {
+        let (file, ids) = (&parts[0].summary, self.manifest.segment_count()..);
+        let segments = ids.zip(cuts).map(|(id, cut)| {
+            let covering = cut.parts.iter().map(|&index| &parts[index]);
+            let contributors = &mut self.contributors;
+            let holders = covering.clone().map(|part| contributors[part.inventory].node);
+            self.placement.add_segment(holders);
+            let is_whole = |part: &ListedPart| {
+                part.summary.extent.byte_count() == cut.extent.byte_count()
+            };
+            let root = parts[cut.parts[0]].summary.root;
+            if !(covering.clone()).all(|part| is_whole(part) && part.summary.root == root) {
+                let sources = covering.map(|part| {
+                    let (inventory, mut root) = (part.inventory, Root::Known(part.summary.root));
+                    if !is_whole(part) {
+                        let queries = &mut contributors[inventory].queries;
+                        root = Root::Queried(queries.len());
+                        queries.push((part.index, cut.extent.clone()));
+                    }
+                    RootSource { inventory, root }
+                });
+                self.unverified.push(UnverifiedSegment {
+                    id,
+                    file_name: file.name.clone(),
+                    extent: cut.extent.clone(),
+                    sources: sources.collect(),
+                });
             }
+            (cut.extent, root)
         });
-        PlannedSegment {
-            roots: roots.collect(),
-            extent: cut.extent,
-        }
-    });
-    Ok(PlannedFile {
-        first_part,
-        segments: segments.collect(),
-    })
+        let result = self.manifest.add_file(&file.name, file.file_length, segments);
+        result.map_err(|error| error.to_string())
+    }
 }
 
 /// Returns why a conflict between two parts of one node was not resolved by a replacement.
-fn explain_conflict(first: &Inventory, other: &Inventory) -> &'static str {
+fn explain_conflict(first: &Contributor, other: &Contributor) -> &'static str {
     if first.node == other.node {
         " (a publication replaces only the parts that it covers, and that have its --part)"
     } else {

@@ -1,6 +1,7 @@
 //! A version that accepts publications, and the upload of its manifest.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
 use cep_layout::{
@@ -18,6 +19,8 @@ const MAX_SOURCE_COUNT: usize = 100_000;
 const MAX_RUN_COUNT: usize = 100_000;
 /// The limit of the description of a source.
 const MAX_SOURCE_BYTES: usize = 16 << 10;
+/// The longest encoding of a length.
+const MAX_VARINT_BYTES: usize = 10;
 
 /// The value that a seal uploads in chunks.
 #[derive(Clone, Serialize, Deserialize)]
@@ -230,7 +233,22 @@ impl OpenVersion {
     }
 }
 
+/// Decodes the concatenation of `chunks` without building it, since it may have gigabytes.
 fn decode_chunks(chunks: &BTreeMap<u32, Arc<[u8]>>) -> Option<SealedContent> {
-    let chunks: Vec<&[u8]> = chunks.values().map(|chunk| &**chunk).collect();
-    cep_messages::decode(&chunks.concat()).ok()
+    let slice = |range: Range<usize>| {
+        chunks.values().scan(0, move |offset, chunk| {
+            let start = std::mem::replace(offset, *offset + chunk.len());
+            let clip = |position: usize| position.saturating_sub(start).min(chunk.len());
+            Some(&chunk[clip(range.start)..clip(range.end)])
+        })
+    };
+    // The manifest is a byte string, which begins with its length.
+    let head = Vec::from_iter(slice(0..MAX_VARINT_BYTES).flatten().copied());
+    let start = head.iter().position(|&byte| byte < 0x80)? + 1;
+    let end = start.checked_add(cep_messages::decode(&head[..start]).ok()?)?;
+    let placement = Vec::from_iter(slice(end..usize::MAX)).concat();
+    Some(SealedContent {
+        placement: cep_messages::decode(&placement).ok()?,
+        manifest: Arc::new(Manifest::decode_pieces(slice(start..end)).ok()?),
+    })
 }

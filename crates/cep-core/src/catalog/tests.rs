@@ -29,11 +29,7 @@ fn create_part(name: &str, file_length: u64, bytes: Range<u64>, root: u8) -> Par
 
 /// Assembles the parts of nodes 0, 1 and so on.
 fn assemble(parts: Vec<Vec<PartSummary>>, options: SealOptions) -> Result<Assembly, SealError> {
-    let inventories = (0..).zip(parts).map(|(index, parts)| Inventory {
-        node: NodeId(index),
-        label: format!("node-{index}"),
-        parts,
-    });
+    let inventories = (0..).zip(parts).map(|(index, parts)| Inventory::new(NodeId(index), format!("node-{index}"), parts));
     Assembly::new(inventories.collect(), options)
 }
 

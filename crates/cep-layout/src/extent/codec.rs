@@ -7,6 +7,9 @@ use crate::{LayoutError, MAX_FILE_BYTES, MAX_NESTING_DEPTH};
 
 impl Extent {
     pub(crate) fn write(&self, output: &mut Vec<u8>) {
+        if matches!(self.shape, Shape::Dense) && self.span > 0 {
+            return [1, self.start, self.span].into_iter().for_each(|value| write_varint(output, value));
+        }
         write_varint(output, self.iter_pieces(0).count() as u64);
         let mut previous_end = 0;
         for piece in self.iter_pieces(0) {
@@ -46,7 +49,8 @@ implement_serde_as_bytes!(Extent);
 fn read_pieces(reader: &mut Reader, depth: usize) -> Result<Extent, LayoutError> {
     let mut builder = ExtentBuilder::default();
     let mut previous_end = 0u64;
-    for _ in 0..reader.read_varint()? {
+    let piece_count = reader.read_varint()?;
+    for _ in 0..piece_count {
         let start = previous_end.saturating_add(reader.read_varint()?);
         let piece = match reader.read_varint()? {
             0 => read_repeat(reader, depth)?,
@@ -57,6 +61,10 @@ fn read_pieces(reader: &mut Reader, depth: usize) -> Result<Extent, LayoutError>
             return Err(LayoutError::Malformed(
                 "extent ends beyond the largest offset",
             ));
+        }
+        // Nearly all extents of a manifest are one run, which needs no allocation.
+        if piece_count == 1 && matches!(piece.shape, Shape::Dense) {
+            return Ok(piece.move_to(start));
         }
         builder.push(piece.move_to(start));
     }

@@ -1,5 +1,6 @@
 //! Construction and validation of a manifest, and the choice of its cell size.
 
+use super::codec::count_common_bytes;
 use super::{FileEntry, Manifest, SegmentEntry};
 use crate::error::check_limit;
 use crate::limits::*;
@@ -105,15 +106,23 @@ impl ManifestBuilder {
             });
         }
         // The directories of the previous file have been checked already.
-        let mut new_directories = name
-            .match_indices('/')
-            .map(|(index, _)| index)
-            .filter(|&index| !previous.starts_with(&name[..=index]))
+        let mut new_directories = (count_common_bytes(previous, name)..name.len())
+            .filter(|&index| name.as_bytes()[index] == b'/')
             .map(|index| &name[..index]);
         match new_directories.find(|directory| self.manifest.find_file(directory).is_some()) {
             Some(conflict) => Err(LayoutError::FileIsDirectory(conflict.to_owned())),
             None => Ok(()),
         }
+    }
+
+    /// Returns the ID of the next segment.
+    pub fn segment_count(&self) -> SegmentId {
+        self.manifest.segment_count()
+    }
+
+    /// Replaces the root of `segment`, which has been added.
+    pub fn set_root(&mut self, segment: SegmentId, root: Hash) {
+        self.manifest.segments[segment as usize].root = root;
     }
 
     /// Chooses the cell size, numbers the cells and computes the digest.
@@ -130,7 +139,7 @@ impl ManifestBuilder {
             cell_count = manifest.get_segment_cells(segment as SegmentId).end;
         }
         manifest.cell_count = cell_count;
-        manifest.digest = manifest.compute_digest();
+        (manifest.digest, manifest.encoded_bytes) = manifest.hash_encoding();
         manifest.names.shrink_to_fit();
         manifest.files.shrink_to_fit();
         manifest.segments.shrink_to_fit();

@@ -12,6 +12,7 @@ use std::fmt;
 use std::ops::Range;
 
 pub use builder::ManifestBuilder;
+pub use codec::count_common_bytes;
 pub use demand::Cell;
 pub use directory::{PathEntry, trim_path};
 
@@ -34,6 +35,8 @@ pub struct Manifest {
     cell_shift: u32,
     cell_count: u32,
     digest: Hash,
+    /// The length of the result of `encode`.
+    encoded_bytes: usize,
 }
 
 #[derive(Clone, PartialEq, Eq)]

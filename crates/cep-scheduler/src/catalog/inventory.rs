@@ -133,19 +133,19 @@ impl CatalogService {
     }
 
     async fn list_parts(&self, version: VersionId, node: NodeId) -> Result<Inventory, TaskError> {
-        let mut parts = Vec::new();
+        let (mut pages, mut start): (_, PartIndex) = (Vec::new(), 0);
         loop {
-            let start = parts.len() as PartIndex;
             let TaskOutput::Parts(page) = self
                 .run_task(node, Task::ListParts { version, start })
                 .await?
             else {
                 return Err(TaskError::unexpected_output());
             };
-            parts.extend(page.parts);
+            start = start.saturating_add(page.parts.count());
+            pages.push(page.parts);
             if page.is_last {
                 let label = self.get_node_label(node);
-                return Ok(Inventory { node, label, parts });
+                return Ok(Inventory { node, label, pages });
             }
         }
     }

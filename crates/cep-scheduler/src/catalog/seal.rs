@@ -15,7 +15,8 @@ use cep_messages::catalog::{CatalogCommand, CatalogReply, SealId, SealOptions};
 use cep_messages::publication::{PartIndex, Task, TaskOutput};
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::mpsc;
 
 use super::{CatalogService, TaskError};
 
@@ -174,16 +175,10 @@ impl CatalogService {
     ) -> Result<VersionInfo, CallError> {
         let digest = content.manifest.digest();
         let content = Arc::new(content);
-        let shared_content = content.clone();
-        let encoding = run_blocking(move || cep_messages::encode(&shared_content)).await;
-        tracing::debug!(version = %open.name, byte_count = encoding.len(), "logging the manifest");
+        tracing::debug!(version = %open.name, "logging the manifest");
         let attempt = self.create_task_id();
-        let chunk_count = encoding.len().div_ceil(MAX_MANIFEST_PIECE_BYTES);
-        let proposals = stream::iter(0..chunk_count).map(|index| {
-            let start = index * MAX_MANIFEST_PIECE_BYTES;
-            let bytes =
-                encoding[start..encoding.len().min(start + MAX_MANIFEST_PIECE_BYTES)].to_vec();
-            let index = index as u32;
+        let proposals = stream_encoding(content.clone()).zip(stream::iter(0..));
+        let proposals = proposals.map(|(bytes, index)| {
             self.propose(CatalogCommand::AddManifestChunk {
                 version,
                 attempt,
@@ -218,6 +213,17 @@ impl CatalogService {
 
 pub(super) fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {
     CallError::Invalid(format!("cannot seal {name}, which stays open: {cause}"))
+}
+
+/// Encodes `content` in chunks, only slightly ahead of their consumer.
+fn stream_encoding(content: Arc<SealedContent>) -> impl Stream<Item = Vec<u8>> {
+    let (sender, mut receiver) = mpsc::channel(CONCURRENT_CHUNK_COUNT);
+    tokio::task::spawn_blocking(move || {
+        let send = |chunk: &[u8]| sender.blocking_send(chunk.to_vec());
+        // It fails only if the seal has ended.
+        let _ = cep_messages::encode_in_chunks(&content, MAX_MANIFEST_PIECE_BYTES, send);
+    });
+    stream::poll_fn(move |context| receiver.poll_recv(context))
 }
 
 /// Returns how many of `queries` go into one task.

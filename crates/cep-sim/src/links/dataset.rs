@@ -35,11 +35,7 @@ impl Dataset {
         file_starts.push(workload.dataset_bytes);
         let inventories = (0..).zip(&workload.holders).map(|(index, holder)| {
             let parts = list_parts(&file_starts, &holder.extent)?;
-            Ok(Inventory {
-                node: NodeId(index),
-                label: holder.id.clone(),
-                parts,
-            })
+            Ok(Inventory::new(NodeId(index), holder.id.clone(), parts))
         });
         let inventories = inventories.collect::<Result<_, LayoutError>>()?;
         let mut log = Log::default();

@@ -97,11 +97,7 @@ pub fn generate_site(arguments: &Arguments) -> Result<Site> {
             };
             (node, part)
         }));
-        let inventories = parts.iter().map(|(node, part)| Inventory {
-            node: *node,
-            label: node.to_string(),
-            parts: vec![part.clone()],
-        });
+        let inventories = parts.iter().map(|(node, part)| Inventory::new(*node, node.to_string(), vec![part.clone()]));
         let name = format!("job{job}@v1").parse()?;
         let version = site.log.seal_version(name, inventories.collect())?;
         site.jobs.push(Job { version, parts });

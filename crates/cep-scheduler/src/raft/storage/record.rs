@@ -6,6 +6,7 @@
 use std::{
     fs::File,
     io::{self, Write},
+    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -79,18 +80,50 @@ pub(super) fn replace_file(
     path: &Path,
     parts: &[impl AsRef<[u8]>],
 ) -> io::Result<File> {
+    replace_file_with(lock, path, |writer| {
+        (parts.iter()).try_for_each(|part| writer.append(part.as_ref()))
+    })
+}
+
+/// Like [`replace_file`], with the parts that `write_parts` appends.
+pub(super) fn replace_file_with(
+    lock: &DirectoryLock,
+    path: &Path,
+    write_parts: impl FnOnce(&mut FileWriter) -> io::Result<()>,
+) -> io::Result<File> {
     lock.check_ownership()?;
     files::replace_file(path, |file| {
-        file.write_all(&encode_record(&FORMAT_VERSION))?;
-        for chunk in parts
-            .iter()
-            .flat_map(|part| part.as_ref().chunks(SYNC_STEP_BYTES))
-        {
-            file.write_all(chunk)?;
-            if chunk.len() == SYNC_STEP_BYTES {
-                file.sync_data()?;
-            }
-        }
+        let mut writer = FileWriter { file, length: 0 };
+        writer.append(&encode_record(&FORMAT_VERSION))?;
+        write_parts(&mut writer)?;
         Ok(lock.check_ownership()?)
     })
+}
+
+/// A new file, which is synchronized in steps of [`SYNC_STEP_BYTES`].
+pub(super) struct FileWriter<'a> {
+    file: &'a mut File,
+    length: usize,
+}
+
+impl FileWriter<'_> {
+    pub fn get_length(&self) -> u64 {
+        self.length as u64
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        for chunk in bytes.chunks(SYNC_STEP_BYTES) {
+            self.file.write_all(chunk)?;
+            self.length += chunk.len();
+            if self.length % SYNC_STEP_BYTES < chunk.len() {
+                self.file.sync_data()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces bytes that have been appended.
+    pub fn overwrite(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
 }

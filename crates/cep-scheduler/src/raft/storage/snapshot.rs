@@ -87,7 +87,9 @@ impl SnapshotData {
 pub(super) struct SnapshotFile {
     directory_lock: Arc<DirectoryLock>,
     path: PathBuf,
-    /// Held while the file is replaced or opened.
+    /// Held while a new file is written, which can take many seconds.
+    write_lock: Mutex<()>,
+    /// Held while the file is renamed or opened.
     meta: Mutex<Option<SnapshotMeta>>,
 }
 
@@ -101,28 +103,46 @@ impl SnapshotFile {
         Self {
             directory_lock,
             path: path.to_owned(),
+            write_lock: Mutex::default(),
             meta: Mutex::new(meta),
         }
     }
 
     /// Durably replaces the snapshot, unless a newer one was installed while this one was built.
-    pub fn save(&self, meta: &SnapshotMeta, state: &[u8]) -> io::Result<()> {
-        let summary = record::encode_record(&Summary {
-            meta: meta.clone(),
-            state_hash: blake3::hash(state).into(),
-        });
-        let mut current = self.meta.lock();
-        if current
-            .as_ref()
-            .is_none_or(|current| current.last_log_id <= meta.last_log_id)
-        {
-            record::replace_file(&self.directory_lock, &self.path, &[&summary[..], state])?;
-            *current = Some(meta.clone());
+    /// `write_state` passes the encoded state to its argument in pieces. Returns the size of that, if
+    /// it has been written.
+    pub fn save(
+        &self,
+        meta: &SnapshotMeta,
+        write_state: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> io::Result<()>,
+    ) -> io::Result<Option<u64>> {
+        let _exclusive = self.write_lock.lock();
+        let is_newer = |current: &SnapshotMeta| current.last_log_id > meta.last_log_id;
+        if self.meta.lock().as_ref().is_some_and(is_newer) {
+            return Ok(None);
         }
-        Ok(())
+        let encode_summary = |state_hash| {
+            let meta = meta.clone();
+            record::encode_record(&Summary { meta, state_hash })
+        };
+        let (mut hasher, mut current) = (blake3::Hasher::new(), None);
+        record::replace_file_with(&self.directory_lock, &self.path, |writer| {
+            let summary_offset = writer.get_length();
+            writer.append(&encode_summary([0; 32]))?;
+            write_state(&mut |piece| {
+                hasher.update(piece);
+                writer.append(piece)
+            })?;
+            writer.overwrite(summary_offset, &encode_summary(hasher.finalize().into()))?;
+            current = Some(self.meta.lock());
+            Ok(())
+        })?;
+        *current.expect("the content has been written") = Some(meta.clone());
+        Ok(Some(hasher.count()))
     }
 
     pub fn handle_removal(&self) {
+        let _exclusive = self.write_lock.lock();
         *self.meta.lock() = None;
     }
 

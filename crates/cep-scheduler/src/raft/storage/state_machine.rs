@@ -47,6 +47,9 @@ use crate::raft::{
 
 type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 
+/// A snapshot is encoded and written in pieces of this size, since it can have gigabytes.
+const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
+
 /// The result of applying a prefix of the log.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::raft) struct AppliedState {
@@ -246,16 +249,16 @@ impl Shared {
             .update_metadata(|metadata| metadata.merge_applied(&applied))
     }
 
-    fn save_snapshot(&self, meta: &SnapshotMeta, state: &[u8]) -> io::Result<()> {
-        self.snapshot_bytes.store(state.len() as u64, Relaxed);
-        self.snapshot_file.save(meta, state)
+    /// Records the size that [`SnapshotFile::save`] has returned.
+    fn record_snapshot_size(&self, byte_count: Option<u64>) {
+        byte_count.inspect(|&byte_count| self.snapshot_bytes.store(byte_count, Relaxed));
     }
 
     fn install_snapshot(&self, meta: SnapshotMeta, data: SnapshotData) -> io::Result<()> {
         let content = data.read_all()?;
         let (_, encoded_state) = parse_snapshot(&content)?;
         let state = AppliedState::decode(meta, &encoded_state)?;
-        self.save_snapshot(&state.meta, &encoded_state)?;
+        self.record_snapshot_size(self.snapshot_file.save(&state.meta, |write| write(&encoded_state))?);
         self.applied_bytes.store(0, Relaxed);
         // The previous state is freed after the lock is released.
         let _previous_state = std::mem::replace(&mut *self.state.write(), state);
@@ -315,7 +318,10 @@ impl RaftSnapshotBuilder<TypeConfig> for StateMachine {
             shared.applied_bytes.store(0, Relaxed);
             // Manifests and selections are shared, so the lock is held only to copy small tables.
             let state = shared.state.read().clone();
-            shared.save_snapshot(&state.meta, &cep_messages::encode(&state))?;
+            let byte_count = shared.snapshot_file.save(&state.meta, |write| {
+                cep_messages::encode_in_chunks(&state, SNAPSHOT_PIECE_BYTES, write)
+            })?;
+            shared.record_snapshot_size(byte_count);
             shared
                 .open_snapshot()?
                 .ok_or_else(|| io::ErrorKind::NotFound.into())

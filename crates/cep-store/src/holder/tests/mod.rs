@@ -148,7 +148,8 @@ impl Fixture {
     }
 
     fn list_parts(&mut self) -> Result<Vec<PartSummary>, HolderError> {
-        Ok(self.writer.list_parts(VERSION, 0)?.check_files()?.parts)
+        let page = self.writer.list_parts(VERSION, 0)?.check_files()?;
+        Ok(page.parts.into_parts().map(Result::unwrap).collect())
     }
 
     fn get_version_path(&self, name: &str) -> PathBuf {
