@@ -31,7 +31,7 @@ class LazyRanges(Sequence[UnavailableRange]):
     def __iter__(self) -> Iterator[UnavailableRange]:
         groups_by_file, content = defaultdict(list), json.loads(self._patterns)
         if not content["complete"]:
-            raise OverflowError("the unavailable ranges need more than 16,777,216 patterns")
+            raise OverflowError("the unavailable ranges need more than 67,108,864 patterns")
         for group in content["groups"]:
             for file in group["files"]:
                 groups_by_file[file].append(group)

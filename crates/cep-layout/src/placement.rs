@@ -1,6 +1,7 @@
 //! Which holders store each segment. Unlike the manifest, this can change after seal.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,10 +29,11 @@ impl Placement {
         self.classes.iter().flatten().copied().collect()
     }
 
-    /// Returns the segments of each holder.
-    pub fn group_by_holder(&self) -> BTreeMap<NodeId, RangeSet> {
-        let (mut holders, mut start) = (BTreeMap::<_, RangeSet>::new(), 0);
-        for run in self.segment_classes.chunk_by(|left, right| left == right) {
+    /// Returns those of `segments` that each holder has.
+    pub fn group_by_holder(&self, segments: Range<SegmentId>) -> BTreeMap<NodeId, RangeSet> {
+        let (mut holders, mut start) = (BTreeMap::<_, RangeSet>::new(), segments.start.into());
+        let later = (self.segment_classes.get(segments.start as usize..)).unwrap_or_default();
+        for run in later[..segments.len().min(later.len())].chunk_by(|left, right| left == right) {
             let end = start + run.len() as u64;
             for &node in &self.classes[run[0] as usize] {
                 holders.entry(node).or_default().push(start..end);

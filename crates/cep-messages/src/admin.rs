@@ -197,7 +197,7 @@ impl Overview {
     }
 
     /// Iterates in order over at most [`MAX_OVERVIEW_VERSIONS`] versions, for a reply or a page.
-    /// Those with unavailable bytes are left out last.
+    /// Those with unavailable bytes are left out last, and before them those with unknown copies.
     pub fn iter_listed_versions(&self) -> impl Iterator<Item = &VersionStatus> {
         let has_loss = |version: &&VersionStatus| {
             version
@@ -205,10 +205,16 @@ impl Overview {
                 .is_some_and(|bytes| bytes.unavailable_bytes > 0)
         };
         let loss_count = self.versions.iter().filter(has_loss).count();
-        let mut other_slots = loss_count..MAX_OVERVIEW_VERSIONS;
+        let is_unknown = |version: &&VersionStatus| version.availability.is_none();
+        let unknown_count = self.versions.iter().filter(is_unknown).count();
+        let mut unknown_slots = loss_count..MAX_OVERVIEW_VERSIONS;
+        let mut other_slots = loss_count + unknown_count..MAX_OVERVIEW_VERSIONS;
         let versions = self.versions.iter();
         versions
-            .filter(move |version| has_loss(version) || other_slots.next().is_some())
+            .filter(move |version| match is_unknown(version) {
+                true => unknown_slots.next().is_some(),
+                false => has_loss(version) || other_slots.next().is_some(),
+            })
             .take(MAX_OVERVIEW_VERSIONS)
     }
 

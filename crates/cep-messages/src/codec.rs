@@ -135,7 +135,11 @@ mod tests {
             });
             assert_eq!(result, expected);
             let encoding = encode(&value);
-            assert!(chunks.iter().eq(encoding.chunks(3).take(accepted_count + 1)));
+            assert!(
+                chunks
+                    .iter()
+                    .eq(encoding.chunks(3).take(accepted_count + 1))
+            );
         }
     }
 

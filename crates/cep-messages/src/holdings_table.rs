@@ -32,7 +32,7 @@ struct Page {
 }
 
 /// The holdings of one version, still encoded.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct Row<'a> {
     version: VersionId,
     segments: &'a [u8],
@@ -88,6 +88,25 @@ impl HoldingsTable {
         let rows = self.pages.iter().flat_map(Page::iter_rows);
         rows.filter(|row| !row.faults.is_empty())
             .filter_map(|row| row.decode())
+    }
+
+    /// Returns the versions whose rows differ from those of `other`, or that only one table has.
+    pub fn list_differences(&self, other: &Self) -> Vec<VersionId> {
+        let mut versions = Vec::new();
+        for (left, right) in [(self, other), (other, self)]
+            .into_iter()
+            .filter(|_| !std::ptr::eq(self, other))
+        {
+            let is_shared =
+                |page: &Page| right.pages.get(right.find_page(page.last_version)) == Some(page);
+            let pages = left.pages.iter().filter(|page| !is_shared(page));
+            let rows = pages.flat_map(Page::iter_rows);
+            let changed = rows.filter(|row| right.find_row(row.version).as_ref() != Some(row));
+            versions.extend(changed.map(|row| row.version));
+        }
+        versions.sort_unstable();
+        versions.dedup();
+        versions
     }
 
     /// Adds the rows of `update`, in place of those of the same versions. The pages that this rewrites
@@ -313,6 +332,7 @@ mod tests {
         let (mut table, mut expected) = (HoldingsTable::default(), BTreeMap::new());
         let get_version = |index: u64| VersionId(index << 24 | index);
         for _ in 0..150 {
+            let (earlier_table, earlier_map) = (table.clone(), expected.clone());
             let start = rng.random_range(0..VERSION_COUNT);
             let end = VERSION_COUNT.min(start + [1, 1, 5, 200][rng.random_range(0..4)]);
             let versions = (start..end).step_by(rng.random_range(1..4));
@@ -331,6 +351,12 @@ mod tests {
             for version in (0..VERSION_COUNT).map(get_version) {
                 assert_eq!(table.get(version).as_ref(), expected.get(&version));
             }
+            let versions = (0..VERSION_COUNT).map(get_version);
+            let changed = versions.filter(|id| earlier_map.get(id) != expected.get(id));
+            assert_eq!(
+                earlier_table.list_differences(&table),
+                Vec::from_iter(changed)
+            );
         }
     }
 

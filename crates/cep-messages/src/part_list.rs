@@ -97,7 +97,13 @@ mod tests {
 
     #[test]
     fn parts_are_restored_and_a_truncated_list_fails() {
-        let names = ["ocean/thetao/é", "ocean/thetao/é", "ocean/thetao/ê", "ocean/u", "p"];
+        let names = [
+            "ocean/thetao/é",
+            "ocean/thetao/é",
+            "ocean/thetao/ê",
+            "ocean/u",
+            "p",
+        ];
         let parts = names.map(|name| PartSummary {
             name: name.into(),
             file_length: name.len() as u64,

@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use cep_layout::{ClassId, NodeId, Placement, RangeSet, SegmentId};
+use cep_layout::{ClassId, NodeId, Placement, SegmentId};
 use cep_messages::dispatch::Holdings;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -88,15 +88,7 @@ impl Storage {
         holdings: &Holdings,
     ) {
         self.remove_share(holder);
-        let (manifest, mut stored) = (&layout.manifest, RangeSet::new());
-        for segments in holdings
-            .segments
-            .iter_within(0..manifest.segment_count().into())
-        {
-            let first = manifest.get_segment_cells(segments.start as SegmentId);
-            let last = manifest.get_segment_cells(segments.end as SegmentId - 1);
-            stored.push(first.start.into()..last.end.into());
-        }
+        let stored = layout.manifest.find_cells(&holdings.segments);
         let share = Share {
             node,
             intact: MaskList::new(stored.subtract(&holdings.damaged_cells).iter()),

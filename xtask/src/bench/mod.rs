@@ -2,6 +2,7 @@
 
 mod cluster;
 mod control;
+mod files;
 mod metadata;
 mod overload;
 mod publish;
@@ -24,6 +25,8 @@ pub enum Benchmark {
     Versions(versions::Arguments),
     /// Measure the cost of a seal and a removal while versions accumulate.
     Seals(seals::Arguments),
+    /// Seal a version of millions of files on real schedulers, and fail them over and restart them.
+    Files(files::Arguments),
     /// Measure a holder's CPU cost of reading blocks and building proofs.
     Serve,
     /// Time the attachment of thousands of sessions, and their move to a new leader.
@@ -48,6 +51,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
         Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
         Benchmark::Versions(arguments) => versions::run_benchmark(&arguments),
         Benchmark::Seals(arguments) => seals::run_benchmark(&arguments),
+        Benchmark::Files(arguments) => files::run_benchmark(&arguments),
         Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
         Benchmark::Requests(arguments) => requests::run_benchmark(&arguments),
         Benchmark::Overload(arguments) => overload::run_benchmark(&arguments),

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use cep_core::catalog::SealedContent;
 use cep_core::leader::{Attachment, Leader, SessionId};
 use cep_core::state::ClusterState;
-use cep_core::status::{OriginTable, OverviewDraft};
+use cep_core::status::{CopyCache, OriginTable, OverviewDraft};
 use cep_layout::{
     MAX_MANIFEST_PIECE_BYTES, ManifestBuilder, NodeId, PeerId, RequestId, Selection, SelectionItem,
     VersionId,
@@ -164,11 +164,15 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     measure_step("first request for a version", || {
         Ok(leader.handle_attach(NOW, &log.0, SessionId(u64::MAX), OWNER, worker)?)
     })?;
-    let overview = measure_step("status", || {
+    let mut cache = CopyCache::default();
+    let mut get_status = || {
         let mut draft = OverviewDraft::new(&log.0, &OriginTable::default(), "");
         let observation = draft.prepare_observation()(&leader, NOW);
-        Ok(draft.complete(Some(observation), Duration::MAX))
-    })?;
+        draft.add_observation(observation, &mut cache).run();
+        Ok(draft.complete(Duration::MAX))
+    };
+    measure_step("first status", &mut get_status)?;
+    let overview = measure_step("second status", get_status)?;
     for version in &overview.versions {
         let single_copy_bytes = version.availability.map(|counts| counts.single_copy_bytes);
         ensure!(

@@ -162,7 +162,8 @@ impl Assembly {
             }
         }
         let extents = Vec::from_iter(parts.iter().map(|part| part.summary.extent.clone()));
-        cut_ordered_parts(length, &extents, order).map_err(|error| describe_cut_error(error, length))
+        cut_ordered_parts(length, &extents, order)
+            .map_err(|error| describe_cut_error(error, length))
     }
 
     /// Appends the file of `parts`, and adds a query for each root that no part already has.
@@ -171,11 +172,12 @@ impl Assembly {
         let segments = ids.zip(cuts).map(|(id, cut)| {
             let covering = cut.parts.iter().map(|&index| &parts[index]);
             let contributors = &mut self.contributors;
-            let holders = covering.clone().map(|part| contributors[part.inventory].node);
+            let holders = covering
+                .clone()
+                .map(|part| contributors[part.inventory].node);
             self.placement.add_segment(holders);
-            let is_whole = |part: &ListedPart| {
-                part.summary.extent.byte_count() == cut.extent.byte_count()
-            };
+            let is_whole =
+                |part: &ListedPart| part.summary.extent.byte_count() == cut.extent.byte_count();
             let root = parts[cut.parts[0]].summary.root;
             if !(covering.clone()).all(|part| is_whole(part) && part.summary.root == root) {
                 let sources = covering.map(|part| {
@@ -196,7 +198,9 @@ impl Assembly {
             }
             (cut.extent, root)
         });
-        let result = self.manifest.add_file(&file.name, file.file_length, segments);
+        let result = self
+            .manifest
+            .add_file(&file.name, file.file_length, segments);
         result.map_err(|error| error.to_string())
     }
 }

@@ -109,17 +109,19 @@ impl PartMerger {
             && (parts.first()).is_none_or(|first| first.summary.name == head.0.summary.name)
         {
             let (inventory, index) = (head.0.inventory, head.0.index + 1);
-            parts.push(match self.readers[inventory].read_part(&head.0.summary.name)? {
-                None => *PeekMut::pop(head).0,
-                Some(summary) => {
-                    let next = ListedPart {
-                        summary,
-                        inventory,
-                        index,
-                    };
-                    std::mem::replace(&mut *head.0, next)
-                }
-            });
+            parts.push(
+                match self.readers[inventory].read_part(&head.0.summary.name)? {
+                    None => *PeekMut::pop(head).0,
+                    Some(summary) => {
+                        let next = ListedPart {
+                            summary,
+                            inventory,
+                            index,
+                        };
+                        std::mem::replace(&mut *head.0, next)
+                    }
+                },
+            );
         }
         Ok(!parts.is_empty())
     }

@@ -79,6 +79,11 @@ impl OpenVersion {
         Some(content)
     }
 
+    /// Returns the size of the chunks of the manifest.
+    pub fn count_uploaded_bytes(&self) -> u64 {
+        self.chunks.values().map(|chunk| chunk.len() as u64).sum()
+    }
+
     /// Returns whether `node` has adopted any publication.
     pub fn has_parts(&self, node: NodeId) -> bool {
         self.runs.get(&node).is_some_and(|runs| runs.has_parts())

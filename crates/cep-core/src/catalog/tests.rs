@@ -29,7 +29,9 @@ fn create_part(name: &str, file_length: u64, bytes: Range<u64>, root: u8) -> Par
 
 /// Assembles the parts of nodes 0, 1 and so on.
 fn assemble(parts: Vec<Vec<PartSummary>>, options: SealOptions) -> Result<Assembly, SealError> {
-    let inventories = (0..).zip(parts).map(|(index, parts)| Inventory::new(NodeId(index), format!("node-{index}"), parts));
+    let inventories = (0..)
+        .zip(parts)
+        .map(|(index, parts)| Inventory::new(NodeId(index), format!("node-{index}"), parts));
     Assembly::new(inventories.collect(), options)
 }
 
@@ -488,4 +490,28 @@ fn seal_never_includes_a_publication_from_after_its_first_start() {
     let start = CatalogCommand::StartSeal { version, seal };
     assert_error(log.apply(start), "since this command started");
     assert_eq!(log.catalog.find_running_seal(&get_name()), None);
+}
+
+#[test]
+fn assembly_numbers_the_parts_across_pages_and_refuses_unsorted_ones() {
+    let assemble_pages = |names: [&str; 2]| {
+        let pages = names.map(|name| [create_part(name, 9, 0..9, 1)].into_iter().collect());
+        let paged = Inventory {
+            pages: pages.into(),
+            ..Inventory::new(NodeId(0), "paged".into(), Vec::new())
+        };
+        let other = Inventory::new(
+            NodeId(1),
+            "other".into(),
+            vec![create_part("b", 9, 0..4, 2)],
+        );
+        Assembly::new(vec![paged, other], SealOptions::default())
+    };
+    let assembly = assemble_pages(["a", "b"]).unwrap();
+    let (_, queries) = assembly.iter_queries().next().unwrap();
+    assert_eq!(queries, [(1, (0..4).into()), (1, (4..9).into())]);
+    assert_error(
+        assemble_pages(["b", "a"]),
+        "paged: its list of parts is malformed",
+    );
 }

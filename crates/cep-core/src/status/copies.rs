@@ -25,7 +25,7 @@ enum Copies {
 }
 
 /// The copies of every byte of a run.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct CopyCounts {
     durable_count: i64,
     /// The copies on disks whose files are not announced, so that each may be another one's.
@@ -63,13 +63,16 @@ impl<'a> VersionCopies<'a> {
         let mut steps = list_count_changes(manifest, &all_holdings, &shared_files);
         for &segment in partial_segments.keys() {
             let cells = manifest.get_segment_cells(segment);
-            steps.entry(cells.start).or_default();
-            steps.entry(cells.end).or_default();
+            steps.extend([cells.start, cells.end].map(|cell| (cell, [0; 3])));
         }
+        steps.sort_unstable_by_key(|&(cell, _)| cell);
         let mut runs = Vec::<(Range<CellId>, _)>::new();
         let mut totals = [0; 3];
-        for ((&start, step), &end) in steps.iter().zip(steps.keys().skip(1)) {
-            totals = std::array::from_fn(|kind| totals[kind] + step[kind]);
+        for (&(start, step), &(end, _)) in steps.iter().zip(&steps[1..]) {
+            totals = std::array::from_fn(|kind| totals[kind] + i64::from(step[kind]));
+            if start == end {
+                continue;
+            }
             let [durable_count, unidentified_count, volatile_count] = totals;
             let counts = CopyCounts {
                 durable_count,
@@ -78,7 +81,7 @@ impl<'a> VersionCopies<'a> {
             };
             let segment = manifest.find_cell_segment(start);
             match partial_segments.get(&segment) {
-                None => runs.push((start..end, Copies::Uniform(counts))),
+                None => push_run(&mut runs, start..end, Copies::Uniform(counts)),
                 Some(holders) if runs.last().is_none_or(|(cells, _)| cells.end <= start) => {
                     let copies = Box::new(SegmentCopies::new(manifest, segment, holders));
                     runs.push((
@@ -87,6 +90,23 @@ impl<'a> VersionCopies<'a> {
                     ));
                 }
                 Some(_) => {}
+            }
+        }
+        Self { manifest, runs }
+    }
+
+    /// Concatenates `parts`, of each of which only the given cells count. Those are whole segments.
+    pub fn join(
+        manifest: &'a Manifest,
+        parts: impl Iterator<Item = (Range<CellId>, Self)>,
+    ) -> Self {
+        let mut runs = Vec::new();
+        for (window, part) in parts {
+            for (cells, copies) in part.runs {
+                let cells = cells.start.max(window.start)..cells.end.min(window.end);
+                if !cells.is_empty() {
+                    push_run(&mut runs, cells, copies);
+                }
             }
         }
         Self { manifest, runs }
@@ -176,6 +196,16 @@ impl<'a> VersionCopies<'a> {
     }
 }
 
+/// Appends `cells`, which follow the last run, and extends that if it has the same copies.
+fn push_run(runs: &mut Vec<(Range<CellId>, Copies)>, cells: Range<CellId>, copies: Copies) {
+    match (runs.last_mut(), &copies) {
+        (Some((last, Copies::Uniform(earlier))), Copies::Uniform(counts)) if earlier == counts => {
+            last.end = cells.end;
+        }
+        _ => runs.push((cells, copies)),
+    }
+}
+
 fn list_lost_offsets(copies: &Copies, window: Range<u64>) -> Vec<Range<u64>> {
     match copies {
         Copies::Uniform(_) => vec![window],
@@ -185,23 +215,29 @@ fn list_lost_offsets(copies: &Copies, window: Range<u64>) -> Vec<Range<u64>> {
     }
 }
 
-/// Returns the changes of the fields of [`CopyCounts`], at each cell where a run starts.
+/// Returns the changes of the fields of [`CopyCounts`], each with its cell, in any order.
 fn list_count_changes(
     manifest: &Manifest,
     all_holdings: &[&Holdings],
     shared_files: &SharedFiles,
-) -> BTreeMap<CellId, [i64; 3]> {
-    let mut steps = BTreeMap::from([0, manifest.cell_count()].map(|cell| (cell, [0; 3])));
+) -> Vec<(CellId, [i8; 3])> {
+    let mut steps = Vec::from([0, manifest.cell_count()].map(|cell| (cell, [0; 3])));
     let mut add_copy = |kind: usize, cells: RangeSet| {
         for cells in cells {
-            steps.entry(cells.start as CellId).or_default()[kind] += 1;
-            steps.entry(cells.end as CellId).or_default()[kind] -= 1;
+            for (cell, change) in [(cells.start, 1), (cells.end, -1)] {
+                let mut step = [0; 3];
+                step[kind] = change;
+                steps.push((cell as CellId, step));
+            }
         }
     };
     let mut durable_cells = Vec::new();
     for holdings in all_holdings {
-        let list_served =
-            |segments| list_cells(manifest, &segments).subtract(&holdings.damaged_cells);
+        let list_served = |segments| {
+            manifest
+                .find_cells(&segments)
+                .subtract(&holdings.damaged_cells)
+        };
         let durable = holdings.segments.subtract(&holdings.volatile_segments);
         let omitted = &holdings.published_files.omitted_segments;
         durable_cells.push(list_served(durable.subtract(omitted)));
@@ -244,16 +280,6 @@ fn group_partial_segments<'a>(
         }
     }
     groups
-}
-
-fn list_cells(manifest: &Manifest, segments: &RangeSet) -> RangeSet {
-    let get_cells = |segments: Range<u64>| {
-        let first = manifest.get_segment_cells(segments.start as SegmentId);
-        let last = manifest.get_segment_cells(segments.end as SegmentId - 1);
-        u64::from(first.start)..u64::from(last.end)
-    };
-    let segments = segments.iter_within(0..manifest.segment_count().into());
-    segments.map(get_cells).collect()
 }
 
 fn iter_segment_parts(manifest: &Manifest, cells: Range<CellId>) -> impl Iterator<Item = Cell<'_>> {

@@ -1,9 +1,12 @@
 //! Builds the operator's overview from the replicated state and the leader's [`Observation`].
 //!
-//! It takes two steps, so that neither the state lock nor the leader's thread is held while the
-//! copies of every segment are counted: [`OverviewDraft::new`] and [`OverviewDraft::complete`].
+//! It takes three steps, so that neither the state lock nor the leader's thread is held while the copies
+//! of segments are counted: [`OverviewDraft::new`], [`OverviewDraft::add_observation`] with its
+//! [`CountingJob`], and [`OverviewDraft::complete`].
 
+mod announcements;
 mod copies;
+mod copy_cache;
 mod requests;
 mod segment_copies;
 mod shared_files;
@@ -11,22 +14,23 @@ mod shared_files;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cep_layout::{CellId, NodeId, RangeSet, RequestId};
+use cep_layout::{CellId, RequestId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
     MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
 };
-use cep_messages::dispatch::Holdings;
 use cep_messages::session::Subject;
 
 use crate::catalog::SealedVersion;
 use crate::leader::{Leader, Observation};
 use crate::requests::RequestRecord;
 use crate::state::ClusterState;
-use copies::VersionCopies;
+use announcements::{combine_announcements, iter_unannounced};
+use copy_cache::SharedSummary;
+pub use copy_cache::{CopyCache, CountingJob};
 pub use requests::OriginTable;
 
 /// The part of the overview that every replica knows.
@@ -36,6 +40,8 @@ pub struct OverviewDraft {
     sealed_versions: Vec<SealedVersion>,
     /// The ID and the requested bytes of every active request.
     active_requests: Vec<(RequestId, u64)>,
+    /// The leader's knowledge, and the copies of each of `sealed_versions`.
+    observation: Option<(Observation, Vec<SharedSummary>)>,
 }
 
 impl OverviewDraft {
@@ -97,6 +103,7 @@ impl OverviewDraft {
             overview,
             sealed_versions,
             active_requests,
+            observation: None,
         }
     }
 
@@ -121,15 +128,23 @@ impl OverviewDraft {
         }
     }
 
-    /// Adds the leader's knowledge, if any, in time proportional to the segments of the versions.
-    /// What a leader that has served for only `leader_age` has yet to hear stays unknown.
-    pub fn complete(self, observation: Option<Observation>, leader_age: Duration) -> Overview {
-        let Self {
-            mut overview,
-            sealed_versions,
-            ..
-        } = self;
-        let Some(observation) = observation else {
+    /// Adds the leader's knowledge. Returns the job that counts the copies which `cache` lacks, in time
+    /// proportional to the segments of those versions.
+    pub fn add_observation(
+        &mut self,
+        observation: Observation,
+        cache: &mut CopyCache,
+    ) -> CountingJob {
+        let (summaries, job) = cache.update(&self.sealed_versions, &observation);
+        self.observation = Some((observation, summaries));
+        job
+    }
+
+    /// Returns the overview. The copies that have yet to be counted stay unknown, and so does what a
+    /// leader that has served for only `leader_age` has yet to hear.
+    pub fn complete(self, leader_age: Duration) -> Overview {
+        let (mut overview, sealed_versions) = (self.overview, self.sealed_versions);
+        let Some((observation, summaries)) = self.observation else {
             return overview;
         };
         let is_new_leader = leader_age < ATTACHMENT_PERIOD;
@@ -156,17 +171,19 @@ impl OverviewDraft {
             request.progress = observation.progress.get(&request.id).cloned();
             request.location = find_location(Subject::Request(request.id));
         }
-        for (version, sealed) in overview.versions.iter_mut().zip(&sealed_versions) {
-            if is_new_leader && iter_unannounced(sealed, &observation).next().is_some() {
+        for (version, summary) in overview.versions.iter_mut().zip(&summaries) {
+            let summary = summary.get();
+            let Some(summary) = summary.filter(|it| !(is_new_leader && it.has_unannounced_holder))
+            else {
                 continue;
-            }
-            let holdings = list_placed_holdings(sealed, &observation);
-            let demand = observation.demand.get(&version.id).map(Vec::as_slice);
-            let copies = VersionCopies::new(&sealed.manifest, holdings.values());
-            let (availability, map) = copies.count_copies(demand);
-            (version.availability, version.map) = (Some(availability), map);
-            if availability.unavailable_bytes > 0 {
-                version.lost_ranges = copies.list_lost_ranges();
+            };
+            version.availability = Some(summary.availability);
+            version.lost_ranges.clone_from(&summary.lost_ranges);
+            if let Some(demand) = observation.demand.get(&version.id) {
+                version.map.clone_from(&summary.map);
+                for (slice, &request_count) in version.map.iter_mut().zip(demand) {
+                    slice.waiting_request_count = request_count;
+                }
             }
         }
         overview
@@ -180,10 +197,10 @@ pub fn list_lost_cells(
     observation: &Observation,
     leader_age: Duration,
 ) -> LostCells {
-    let holdings = list_placed_holdings(sealed, observation);
-    let cells = VersionCopies::new(&sealed.manifest, holdings.values()).find_lost_cells();
+    let announcements = observation.list_announcements();
+    let cells = combine_announcements(sealed, &announcements).find_lost_cells();
     let page = cells.iter_within(start.into()..u64::MAX);
-    let (live_holders, dead_holders): (Vec<_>, Vec<_>) = iter_unannounced(sealed, observation)
+    let (live_holders, dead_holders): (Vec<_>, Vec<_>) = iter_unannounced(sealed, &announcements)
         .partition(|node| observation.holders.contains_key(node));
     LostCells {
         cells: page.take(MAX_LOST_RANGES_PER_PAGE).collect(),
@@ -191,39 +208,6 @@ pub fn list_lost_cells(
             || (leader_age < ATTACHMENT_PERIOD && !dead_holders.is_empty()),
         dead_holders,
     }
-}
-
-/// Returns the announcements of `sealed`, each limited to the segments that are placed on its node.
-/// Readers ask only those nodes.
-fn list_placed_holdings(
-    sealed: &SealedVersion,
-    observation: &Observation,
-) -> BTreeMap<NodeId, Holdings> {
-    let restrict = |(node, placed): (NodeId, RangeSet)| {
-        let announced = observation
-            .holders
-            .get(&node)?
-            .holdings
-            .get(sealed.info.id)?;
-        let holdings = Holdings {
-            segments: announced.segments.intersect(&placed),
-            ..announced
-        };
-        Some((node, holdings))
-    };
-    let holders = sealed.placement.group_by_holder().into_iter();
-    holders.filter_map(restrict).collect()
-}
-
-/// Iterates in ascending order over the holders of `sealed` that have not announced it.
-fn iter_unannounced(
-    sealed: &SealedVersion,
-    observation: &Observation,
-) -> impl Iterator<Item = NodeId> {
-    sealed.placement.list_holders().into_iter().filter(|node| {
-        let holder = observation.holders.get(node);
-        holder.is_none_or(|holder| !holder.holdings.contains(sealed.info.id))
-    })
 }
 
 /// Returns the versions with the most active requests first, and then the newest.

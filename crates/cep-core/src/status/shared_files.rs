@@ -14,7 +14,8 @@ struct FileRun {
     segments: Range<SegmentId>,
 }
 
-/// The published files whose inode number several holders announce, by that number and then by holder.
+/// The published files whose inode number several holders announce for common segments, by that number
+/// and then by holder.
 pub(super) struct SharedFiles(Vec<FileRun>);
 
 impl SharedFiles {
@@ -31,6 +32,21 @@ impl SharedFiles {
                 }
             }
         }
+        // Separate file systems reuse the same inode numbers, mostly for other segments.
+        runs.sort_unstable_by_key(|run| (run.file.inode, run.segments.start));
+        let mut overlaps = Vec::with_capacity(runs.len());
+        for runs in runs.chunk_by(|left, right| left.file.inode == right.file.inode) {
+            let mut max_end = 0;
+            for (index, FileRun { segments, .. }) in runs.iter().enumerate() {
+                let next_start = runs
+                    .get(index + 1)
+                    .map_or(SegmentId::MAX, |next| next.segments.start);
+                overlaps.push(segments.start < max_end || next_start < segments.end);
+                max_end = max_end.max(segments.end);
+            }
+        }
+        let mut overlaps = overlaps.into_iter();
+        runs.retain(|_| overlaps.next() == Some(true));
         runs.sort_unstable_by_key(|run| (run.file.inode, run.holder));
         let inodes = runs.chunk_by(|left, right| left.file.inode == right.file.inode);
         let is_shared = inodes.flat_map(|runs| {

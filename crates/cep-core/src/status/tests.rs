@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use cep_layout::{Extent, GROUP_BYTES, Manifest, ManifestBuilder, Pattern};
+use cep_layout::{Extent, GROUP_BYTES, Manifest, ManifestBuilder, NodeId, Pattern, RangeSet};
 use cep_messages::admin::{Availability, MAX_OVERVIEW_LOST_RANGES, MAX_OVERVIEW_VERSIONS};
+use cep_messages::dispatch::Holdings;
 use cep_messages::log::RequestCommand;
 use cep_messages::replication::FileIdentity;
 use cep_messages::session::Outcome;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use super::copies::VersionCopies;
 use super::*;
 use crate::leader::HolderObservation;
 use crate::state_fixture::{OWNER, SEGMENT_BYTES, StateFixture, VERSION, create_holdings};
@@ -24,8 +26,19 @@ fn create_overview_at(live_holdings: Vec<(u64, Holdings)>, leader_age: Duration)
     fixture.register_node(1, 1);
     fixture.register_node(2, 1);
     let observation = create_observation(live_holdings);
-    OverviewDraft::new(&fixture.state, &OriginTable::default(), "")
-        .complete(Some(observation), leader_age)
+    count_overview(&fixture, observation, leader_age)
+}
+
+fn count_overview(
+    fixture: &StateFixture,
+    observation: Observation,
+    leader_age: Duration,
+) -> Overview {
+    let mut draft = OverviewDraft::new(&fixture.state, &OriginTable::default(), "");
+    draft
+        .add_observation(observation, &mut CopyCache::default())
+        .run();
+    draft.complete(leader_age)
 }
 
 fn create_observation(live_holdings: Vec<(u64, Holdings)>) -> Observation {
@@ -111,6 +124,71 @@ fn announced_segments_outside_the_placement_are_not_copies() {
 }
 
 #[test]
+fn counts_are_reused_only_while_announcements_and_placement_are_unchanged() {
+    let (mut fixture, mut cache) = (StateFixture::new(), CopyCache::default());
+    // Returns whether the count was cached, and the bytes with one copy.
+    let mut count = |fixture: &StateFixture, live_holdings| {
+        let create_draft = || OverviewDraft::new(&fixture.state, &OriginTable::default(), "");
+        let (mut early, mut late) = (create_draft(), create_draft());
+        let observe = || create_observation(Vec::clone(&live_holdings));
+        let is_cached = early.add_observation(observe(), &mut cache).is_empty();
+        let availability = early.complete(ATTACHMENT_PERIOD).versions[0].availability;
+        assert_eq!(availability.is_some(), is_cached);
+        late.add_observation(observe(), &mut cache).run();
+        let availability = late.complete(ATTACHMENT_PERIOD).versions[0].availability;
+        (
+            is_cached,
+            availability.unwrap().single_copy_bytes / SEGMENT_BYTES,
+        )
+    };
+    let both = vec![(1, create_holdings(1)), (2, create_holdings(1))];
+    assert_eq!(count(&fixture, both.clone()), (false, 1));
+    assert_eq!(count(&fixture, both.clone()), (true, 1));
+    let replica = cep_messages::catalog::CatalogCommand::AddReplica {
+        version: VERSION,
+        node: NodeId(2),
+        segments: (0..1).into(),
+    };
+    fixture
+        .apply(cep_messages::log::Command::Catalog(replica))
+        .unwrap();
+    assert_eq!(count(&fixture, both.clone()), (false, 0));
+    assert_eq!(count(&fixture, both[..1].to_vec()), (false, 2));
+    assert_eq!(count(&fixture, both.clone()), (false, 0));
+    assert_eq!(
+        count(&fixture, vec![both[0].clone(), (2, create_holdings(2))]),
+        (false, 1)
+    );
+}
+
+/// Asserts that the size of the windows does not affect the counts of `all_holdings`.
+fn assert_windows_agree(manifest: &Manifest, all_holdings: &[Holdings]) {
+    let nodes = (0..all_holdings.len() as u64).map(NodeId);
+    let sealed = SealedVersion {
+        info: manifest.get_version_info(VERSION, "ocean@v1".parse().unwrap()),
+        manifest: Arc::new(manifest.clone()),
+        placement: Arc::new(
+            (0..manifest.segment_count())
+                .map(|_| nodes.clone())
+                .collect(),
+        ),
+    };
+    let tables = all_holdings
+        .iter()
+        .map(|holdings| Arc::new(holdings.clone().into()));
+    let tables = nodes.zip(tables).collect();
+    let describe = |copies: VersionCopies| {
+        let lost = (copies.find_lost_cells(), copies.list_lost_ranges());
+        format!("{:?}", (copies.count_copies(Some(&[])), lost))
+    };
+    let expected = describe(VersionCopies::new(manifest, all_holdings.iter()));
+    for window_length in [1, 7] {
+        let copies = announcements::combine_in_windows(&sealed, &tables, window_length);
+        assert_eq!(describe(copies), expected);
+    }
+}
+
+#[test]
 fn loss_of_the_oldest_of_many_versions_is_counted_and_listed() {
     let mut fixture = StateFixture::new();
     for index in 0..MAX_OVERVIEW_VERSIONS {
@@ -134,8 +212,7 @@ fn loss_of_the_oldest_of_many_versions_is_counted_and_listed() {
         }
     }
 
-    let overview = OverviewDraft::new(&fixture.state, &OriginTable::default(), "")
-        .complete(Some(observation), ATTACHMENT_PERIOD);
+    let overview = count_overview(&fixture, observation, ATTACHMENT_PERIOD);
 
     let listed: Vec<_> = overview.iter_listed_versions().collect();
     assert_eq!(
@@ -244,6 +321,7 @@ fn copies_of_strided_replicas_match_a_count_of_each_group() {
             expected.unavailable_bytes =
                 lost_offsets.iter().map(|run| extent.count_bytes(run)).sum();
 
+            assert_windows_agree(&manifest, &all_holdings);
             let copies = VersionCopies::new(&manifest, all_holdings.iter());
 
             let (availability, map) = copies.count_copies(Some(&[]));
@@ -317,6 +395,7 @@ fn copies_of_whole_cells_match_a_count_of_their_files() {
         }
         // A holder that serves nothing makes every segment take the path of partial ones.
         let segments = (0..manifest.segment_count()).map(|id| (id, Extent::from(0..1 << 30)));
+        assert_windows_agree(&manifest, &all_holdings);
         let empty_holdings = Holdings {
             partial_segments: segments.collect(),
             ..Holdings::new(VERSION, (0..manifest.segment_count().into()).into())
@@ -383,8 +462,8 @@ fn follower_lists_requests_in_order_of_registration_without_liveness() {
         fixture.register(request, 1).unwrap();
     }
     fixture.cancel(None, 8).unwrap();
-    let overview = OverviewDraft::new(&fixture.state, &OriginTable::default(), "")
-        .complete(None, Duration::ZERO);
+    let overview =
+        OverviewDraft::new(&fixture.state, &OriginTable::default(), "").complete(Duration::ZERO);
     let requests: Vec<_> = overview
         .oldest_requests
         .iter()

@@ -8,7 +8,9 @@ use crate::{LayoutError, MAX_FILE_BYTES, MAX_NESTING_DEPTH};
 impl Extent {
     pub(crate) fn write(&self, output: &mut Vec<u8>) {
         if matches!(self.shape, Shape::Dense) && self.span > 0 {
-            return [1, self.start, self.span].into_iter().for_each(|value| write_varint(output, value));
+            return [1, self.start, self.span]
+                .into_iter()
+                .for_each(|value| write_varint(output, value));
         }
         write_varint(output, self.iter_pieces(0).count() as u64);
         let mut previous_end = 0;

@@ -18,8 +18,8 @@ pub use directory::{PathEntry, trim_path};
 
 use crate::search::find_partition;
 use crate::{
-    CellGrid, CellId, Extent, FileId, FileRecord, Hash, Placement, SegmentId, SegmentRecord,
-    VersionId, VersionInfo, VersionName,
+    CellGrid, CellId, Extent, FileId, FileRecord, Hash, Placement, RangeSet, SegmentId,
+    SegmentRecord, VersionId, VersionInfo, VersionName,
 };
 
 /// The files of a version in the byte order of their names, and their segments.
@@ -185,6 +185,19 @@ impl Manifest {
     /// Returns the cells of `segment`.
     pub fn get_segment_cells(&self, segment: SegmentId) -> Range<CellId> {
         self.get_cell_grid(segment).get_cells()
+    }
+
+    /// Returns the cells of `segments`. Segments that do not exist are ignored.
+    pub fn find_cells(&self, segments: &RangeSet) -> RangeSet {
+        let get_first_cell = |segment: u64| {
+            let entry = self.segments.get(segment.min(u32::MAX.into()) as usize);
+            u64::from(entry.map_or(self.cell_count, |entry| entry.first_cell))
+        };
+        // A loop of its own, so that the cache misses of a large manifest overlap.
+        let runs = segments.ranges().iter();
+        let runs =
+            Vec::from_iter(runs.map(|run| get_first_cell(run.start)..get_first_cell(run.end)));
+        runs.into_iter().collect()
     }
 
     /// Returns the segment of `cell`, by binary search.

@@ -270,3 +270,21 @@ fn placement_shares_classes_and_accepts_new_replicas() {
     let updated = placement.add_holder(NodeId(1), &(0..u64::MAX).into());
     assert_eq!(updated.classes(), [[1, 2].map(NodeId), [1, 3].map(NodeId)]);
 }
+
+#[test]
+fn manifest_is_decoded_from_pieces_of_any_size_and_serialized_as_a_byte_string() {
+    check_seeds(20, |rng| {
+        let manifest = generate_manifest(rng, FILE_LENGTH);
+        let mut bytes = manifest.encode();
+        let byte_string = postcard::to_stdvec(serde_bytes::Bytes::new(&bytes)).unwrap();
+        assert_eq!(postcard::to_stdvec(&manifest).unwrap(), byte_string);
+        for piece_bytes in [1, 2, 50, bytes.len()] {
+            let decode = |bytes: &[u8]| Manifest::decode_pieces(bytes.chunks(piece_bytes));
+            assert_eq!(decode(&bytes).as_ref(), Ok(&manifest));
+            assert!(decode(&bytes[..bytes.len() - 1]).is_err());
+            bytes.push(0);
+            assert!(decode(&bytes).is_err());
+            bytes.pop();
+        }
+    });
+}

@@ -21,10 +21,11 @@ use cep_messages::publication::{Task, TaskId, TaskOutput};
 use cep_messages::replication::ReplicationCall;
 use cep_messages::session::{CallError, NodeAddresses};
 use cep_transport::{Identity, Role, ping_node};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::raft::RaftHandle;
 use exclusion::VersionLocks;
+pub(crate) use seal::run_blocking;
 use tasks::{NODE_TIMEOUT, TaskQueues};
 
 /// The catalog service of one replica.
@@ -34,6 +35,8 @@ pub struct CatalogService {
     tasks: Arc<TaskQueues>,
     version_locks: Arc<VersionLocks>,
     next_sequence: Arc<AtomicU64>,
+    /// Limits the threads that list the records of nodes.
+    listing_permits: Arc<Semaphore>,
     node_addresses: watch::Sender<NodeAddresses>,
 }
 
@@ -45,8 +48,10 @@ enum TaskError {
 
 impl CatalogService {
     pub fn new(raft: RaftHandle) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             raft,
+            listing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
             tasks: Arc::default(),
             version_locks: Arc::default(),
             node_addresses: watch::Sender::default(),
@@ -76,10 +81,7 @@ impl CatalogService {
                 node,
                 version,
                 start,
-            } => {
-                self.list_records(version, |sealed| sealed.list_node_records(node, start))
-                    .await
-            }
+            } => self.list_node_records(version, node, start).await,
             CatalogCall::GetSegmentRecord { version, segment } => {
                 self.list_records(version, |sealed| sealed.get_segment_page(segment))
                     .await

@@ -4,11 +4,11 @@
 //! Every other answer, such as "unknown version", follows a linearizable read.
 
 use cep_core::catalog::{Catalog, SealedVersion};
-use cep_layout::{VersionId, VersionName};
+use cep_layout::{NodeId, SegmentId, VersionId, VersionName};
 use cep_messages::catalog::{CatalogReply, NodeContact, RecordPage};
 use cep_messages::session::CallError;
 
-use super::CatalogService;
+use super::{CatalogService, run_blocking};
 
 impl CatalogService {
     pub(super) async fn resolve_paths(
@@ -32,6 +32,21 @@ impl CatalogService {
         get_page: impl FnOnce(&SealedVersion) -> RecordPage,
     ) -> Result<CatalogReply, CallError> {
         let mut page = get_page(&self.get_sealed(version).await?);
+        self.add_addresses(&mut page);
+        Ok(CatalogReply::Records(page))
+    }
+
+    /// After a seal, all holders ask at once, and a page may need a scan of the whole placement. On the
+    /// runtime's threads, that would delay heartbeats.
+    pub(super) async fn list_node_records(
+        &self,
+        version: VersionId,
+        node: NodeId,
+        start: SegmentId,
+    ) -> Result<CatalogReply, CallError> {
+        let sealed = self.get_sealed(version).await?;
+        let _permit = self.listing_permits.acquire().await;
+        let mut page = run_blocking(move || sealed.list_node_records(node, start)).await;
         self.add_addresses(&mut page);
         Ok(CatalogReply::Records(page))
     }

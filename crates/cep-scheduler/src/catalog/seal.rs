@@ -238,7 +238,7 @@ fn count_batched_queries(queries: &[(PartIndex, Extent)]) -> usize {
 }
 
 /// Runs a long computation outside the threads that serve Raft and the sessions.
-pub(super) async fn run_blocking<T: Send + 'static>(
+pub(crate) async fn run_blocking<T: Send + 'static>(
     compute: impl FnOnce() -> T + Send + 'static,
 ) -> T {
     let result = tokio::task::spawn_blocking(compute).await;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cep_core::status::{OverviewDraft, list_lost_cells};
+use cep_core::status::{CopyCache, OverviewDraft, list_lost_cells};
 use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, NodeStatus,
@@ -18,9 +18,13 @@ use cep_transport::{Identity, Role};
 
 use super::leader_thread::describe_not_serving;
 use super::{Sessions, propose_request_command};
+use crate::catalog::run_blocking;
 
 /// The status omits the leader's knowledge if its thread is busy for this long.
 const OBSERVATION_TIMEOUT: Duration = Duration::from_millis(600);
+/// `cep status` waits for 1.2 s. Its reply has no copy counts that take longer than this, and a later
+/// one has them.
+const COUNTING_TIMEOUT: Duration = Duration::from_millis(800);
 const ATTACHMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -41,7 +45,13 @@ impl Sessions {
 
     /// Returns this replica's status, with the requests that match `search`. It needs no quorum.
     pub async fn get_status(&self, search: &str) -> SchedulerStatus {
-        let _guard = self.0.status_lock.lock().await;
+        self.build_status(search, Duration::MAX).await
+    }
+
+    /// Like [`Self::get_status`], with the copy counts that are known within `timeout`.
+    async fn build_status(&self, search: &str, timeout: Duration) -> SchedulerStatus {
+        let start = Instant::now();
+        let mut cache = self.0.copy_cache.clone().lock_owned().await;
         // First, so that a replica that is elected meanwhile does not pass a follower's view as a leader's.
         let replica = self.0.raft.get_status();
         if !self.record_readiness(&replica) {
@@ -51,15 +61,33 @@ impl Sessions {
         let create_draft = |state: &_| OverviewDraft::new(state, &self.0.origins.lock(), search);
         let mut draft = self.0.raft.read(create_draft);
         let leader_age = self.0.raft.get_role_duration();
+        let is_leader = self.0.raft.get_leadership().is_serving;
         let observe = draft.prepare_observation();
         let observe = self.0.leader.inspect(|leader, now| observe(leader, now));
         let observation = tokio::time::timeout(OBSERVATION_TIMEOUT, observe)
             .await
             .ok()
             .flatten();
-        let overview =
-            tokio::task::spawn_blocking(move || draft.complete(observation, leader_age)).await;
-        let mut overview = overview.unwrap_or_default();
+        let (draft, job) = run_blocking(move || {
+            if observation.is_none() && !is_leader {
+                *cache = CopyCache::default();
+            }
+            let job = observation.map(|it| draft.add_observation(it, &mut cache));
+            (draft, job)
+        })
+        .await;
+        if let Some(job) = job.filter(|job| !job.is_empty()) {
+            let count = async {
+                let exclusive = self.0.counting_lock.clone().lock_owned().await;
+                run_blocking(move || {
+                    let _exclusive = exclusive;
+                    job.run();
+                })
+                .await;
+            };
+            let _ = tokio::time::timeout(timeout.saturating_sub(start.elapsed()), count).await;
+        }
+        let mut overview = run_blocking(move || draft.complete(leader_age)).await;
         // Without a leader, this replica may be the one that is cut off.
         if overview.total_progress.is_none() && replica.leader.is_some() {
             self.add_heartbeat_liveness(&mut overview.nodes);
@@ -82,7 +110,7 @@ impl Sessions {
         let is_operator = matches!(identity.role, Role::Publisher | Role::Scheduler);
         match call {
             AdminCall::GetStatus => {
-                let mut status = self.get_status("").await;
+                let mut status = self.build_status("", COUNTING_TIMEOUT).await;
                 status.overview.versions =
                     status.overview.iter_listed_versions().cloned().collect();
                 Ok(AdminReply::Status(Box::new(status)))

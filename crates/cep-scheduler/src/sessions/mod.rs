@@ -42,7 +42,9 @@ struct Shared {
     next_session_id: AtomicU64,
     origins: parking_lot::Mutex<OriginTable>,
     /// One status is computed at a time.
-    status_lock: tokio::sync::Mutex<()>,
+    copy_cache: Arc<tokio::sync::Mutex<cep_core::status::CopyCache>>,
+    /// Held while copies are counted, which may outlast the status that needs them.
+    counting_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether the replica has been ready since its start. Until then its state may be a snapshot.
     was_ready: AtomicBool,
 }
@@ -62,7 +64,8 @@ impl Sessions {
             endpoint,
             next_session_id: AtomicU64::new(0),
             origins: parking_lot::Mutex::default(),
-            status_lock: tokio::sync::Mutex::new(()),
+            copy_cache: Arc::default(),
+            counting_lock: Arc::default(),
             was_ready: AtomicBool::new(false),
         })))
     }

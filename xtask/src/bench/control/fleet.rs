@@ -94,7 +94,7 @@ impl<'a> Fleet<'a> {
     pub fn new(arguments: &'a Arguments, site: &'a Site, versions: Vec<VersionId>) -> Self {
         let mut holdings = vec![Vec::new(); arguments.holders];
         for (job, &version) in site.jobs.iter().zip(&versions) {
-            for (node, segments) in job.version.placement.group_by_holder() {
+            for (node, segments) in job.version.placement.group_by_holder(0..u32::MAX) {
                 holdings[node.0 as usize].push(Holdings::new(version, segments));
             }
         }

@@ -97,7 +97,9 @@ pub fn generate_site(arguments: &Arguments) -> Result<Site> {
             };
             (node, part)
         }));
-        let inventories = parts.iter().map(|(node, part)| Inventory::new(*node, node.to_string(), vec![part.clone()]));
+        let inventories = parts
+            .iter()
+            .map(|(node, part)| Inventory::new(*node, node.to_string(), vec![part.clone()]));
         let name = format!("job{job}@v1").parse()?;
         let version = site.log.seal_version(name, inventories.collect())?;
         site.jobs.push(Job { version, parts });

@@ -240,6 +240,8 @@ impl Shared {
             return None;
         };
         let open = self.state.read().cluster.catalog.get_open(version)?.clone();
+        // Replaying this entry costs as much as loading a snapshot, and its chunks can then leave the log.
+        (self.applied_bytes).fetch_add(open.count_uploaded_bytes(), Relaxed);
         open.prepare_content(attempt)
     }
 
@@ -258,7 +260,10 @@ impl Shared {
         let content = data.read_all()?;
         let (_, encoded_state) = parse_snapshot(&content)?;
         let state = AppliedState::decode(meta, &encoded_state)?;
-        self.record_snapshot_size(self.snapshot_file.save(&state.meta, |write| write(&encoded_state))?);
+        self.record_snapshot_size(
+            self.snapshot_file
+                .save(&state.meta, |write| write(&encoded_state))?,
+        );
         self.applied_bytes.store(0, Relaxed);
         // The previous state is freed after the lock is released.
         let _previous_state = std::mem::replace(&mut *self.state.write(), state);
