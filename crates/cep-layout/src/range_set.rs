@@ -1,6 +1,7 @@
 //! An explicit set of integers: bytes, leaves, cells or segment IDs.
 
 use std::fmt;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -19,6 +20,11 @@ impl RangeSet {
     /// Returns the empty set.
     pub const fn new() -> Self {
         Self(Ranges::new_const())
+    }
+
+    /// Returns the empty set, with memory for `range_count` ranges.
+    pub fn with_capacity(range_count: usize) -> Self {
+        Self(Ranges::with_capacity(range_count))
     }
 
     /// Adds `range`: in constant time if it starts at or after the start of the last range.
@@ -65,23 +71,33 @@ impl RangeSet {
 
     /// Replaces each element by its half, rounded down.
     pub fn halve(&mut self) {
-        for range in &mut self.0 {
-            *range = range.start / 2..range.end.div_ceil(2);
+        let (ranges, mut count) = (&mut self.0[..], 0_usize);
+        // The loop has no branch on the data, since the merges of a strided set are unpredictable.
+        let mut merged = 0..0;
+        for index in 0..ranges.len() {
+            let (start, end) = (ranges[index].start / 2, ranges[index].end.div_ceil(2));
+            let is_separate = (index == 0) | (start > merged.end);
+            merged = select_unpredictable(is_separate, start, merged.start)..end;
+            count += usize::from(is_separate);
+            ranges[count - 1] = merged.clone();
         }
-        self.0.dedup_by(merge_into_previous);
+        self.0.truncate(count);
     }
 
     /// Iterates over the ranges in ascending order.
+    #[inline]
     pub fn iter(&self) -> std::iter::Cloned<std::slice::Iter<'_, Range<u64>>> {
         self.0.iter().cloned()
     }
 
     /// Returns the ranges in ascending order.
+    #[inline]
     pub fn ranges(&self) -> &[Range<u64>] {
         &self.0
     }
 
     /// Returns whether the set has no element.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -92,6 +108,7 @@ impl RangeSet {
     }
 
     /// Returns the smallest range that contains the set.
+    #[inline]
     pub fn bounds(&self) -> Option<Range<u64>> {
         Some(self.0.first()?.start..self.0.last()?.end)
     }
@@ -241,6 +258,7 @@ fn take_within<'a>(
 }
 
 /// Extends `previous` by `next`, which starts no earlier, if they touch. Returns whether they do.
+#[inline]
 fn merge_into_previous(next: &mut Range<u64>, previous: &mut Range<u64>) -> bool {
     let is_merged = next.start <= previous.end;
     if is_merged {

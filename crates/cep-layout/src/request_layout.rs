@@ -134,16 +134,14 @@ impl RequestLayout {
 
     /// Returns the position of `file` in [`Self::files`].
     pub fn find_file_index(&self, file: FileId) -> Option<usize> {
-        self.files
-            .binary_search_by_key(&file, |record| record.id)
-            .ok()
+        let index = count_lower_ids(&self.files, file, |record| record.id);
+        (self.files.get(index)?.id == file).then_some(index)
     }
 
     /// Returns the position of `segment` in [`Self::segments`].
     pub fn find_segment_index(&self, segment: SegmentId) -> Option<usize> {
-        self.segments
-            .binary_search_by_key(&segment, |record| record.id)
-            .ok()
+        let index = count_lower_ids(&self.segments, segment, |record| record.id);
+        (self.segments.get(index)?.id == segment).then_some(index)
     }
 
     /// Returns the record of `file`.
@@ -193,11 +191,21 @@ impl RequestLayout {
 
     /// Returns the number of selected bytes in earlier files and below `offset` in `file`.
     pub fn get_packed_offset(&self, file: FileId, offset: u64) -> u64 {
-        let index = self.files.partition_point(|record| record.id < file);
-        let bytes_in_file = self.selection.get_extent(file).map_or(0, |extent| {
-            extent.count_bytes_before(offset.min(self.files[index].length))
-        });
-        self.packed_starts[index] + bytes_in_file
+        self.create_packer(file)(offset)
+    }
+
+    /// Returns [`Self::get_packed_offset`] for `file`, which saves a loop the search for that file.
+    pub fn create_packer(&self, file: FileId) -> impl Fn(u64) -> u64 {
+        let index = count_lower_ids(&self.files, file, |record| record.id);
+        let (start, end) = (self.packed_starts[index], self.packed_starts.get(index + 1));
+        let byte_count = end.map_or(0, |end| end - start);
+        let extent = self.selection.get_extent(file);
+        move |offset| {
+            start
+                + extent.map_or(0, |extent| {
+                    extent.count_bytes_before(offset).min(byte_count)
+                })
+        }
     }
 
     /// Returns exactly the cells that contain a selected byte.
@@ -207,6 +215,16 @@ impl RequestLayout {
         pairs
             .flat_map(|(segment, extent)| segment.get_cell_grid(shift).find_cells(extent))
             .collect()
+    }
+}
+
+/// Returns the number of `records` whose ID is below `id`. IDs ascend, and are often consecutive.
+#[inline]
+fn count_lower_ids<T>(records: &[T], id: u32, get_id: impl Fn(&T) -> u32) -> usize {
+    let index = id.saturating_sub(records.first().map_or(0, &get_id)) as usize;
+    match records.get(index) {
+        Some(record) if get_id(record) == id => index,
+        _ => records.partition_point(|record| get_id(record) < id),
     }
 }
 

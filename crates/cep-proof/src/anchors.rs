@@ -23,6 +23,10 @@ impl Anchors {
         Self::default()
     }
 
+    pub(crate) fn is_root(&self) -> bool {
+        self.levels.is_empty()
+    }
+
     /// Returns the lowest known nodes above `leaves` for a receiver that has verified `verified`.
     ///
     /// Outside the bounds of `leaves`, only the nearest verified leaf on each side matters.
@@ -43,7 +47,7 @@ impl Anchors {
     /// Returns the anchors of a request for `leaves` in file order, or `None` if they overlap or do
     /// not cover exactly those leaves.
     pub fn resolve(&self, leaves: &RangeSet) -> Option<Vec<Node>> {
-        if self.levels.is_empty() {
+        if self.is_root() {
             return Some(vec![Node::covering(0, MAX_LEVEL)]);
         }
         let mut nodes = Vec::with_capacity(self.levels.len());

@@ -1,10 +1,12 @@
 //! The shape of a block, which its source and its receiver derive independently.
 
+use std::borrow::Cow;
+
 use cep_layout::RangeSet;
 
 use crate::anchors::Anchors;
 use crate::node::Node;
-use crate::tree::{Tree, get_leaves};
+use crate::tree::Tree;
 
 /// The limit of the leaves of one block: 16 MiB of data.
 pub const MAX_BLOCK_LEAF_COUNT: u64 = 1 << 16;
@@ -40,8 +42,10 @@ pub struct Block<'a> {
     pub(crate) tree: Tree<'a>,
     pub(crate) leaves: &'a RangeSet,
     pub(crate) offsets: RangeSet,
-    /// Every sibling up to the root, and whether the payload has its hash.
-    pub(crate) siblings: Vec<(Node, bool)>,
+    /// Every sibling up to the root.
+    pub(crate) siblings: Vec<Node>,
+    /// The siblings whose hashes the payload omits, because the receiver has verified them.
+    pub(crate) omitted_siblings: Vec<Node>,
 }
 
 impl<'a> Block<'a> {
@@ -60,16 +64,24 @@ impl<'a> Block<'a> {
             return Err(ProofError::LeavesNotRequested);
         }
         let offsets = tree.get_offsets(served);
-        if get_leaves(&offsets) != *served {
+        if !tree.contains_leaves(served, &offsets) {
             return Err(ProofError::LeavesOutsideSegment);
         }
-        let anchors = anchors
-            .resolve(requested)
-            .ok_or(ProofError::InvalidAnchors)?;
-        let siblings = tree.list_siblings(served).into_iter();
-        let siblings = siblings.map(|node| (node, is_below_anchor(node, &anchors)));
+        let siblings = tree.list_siblings(served);
+        let mut omitted_siblings = Vec::new();
+        if !anchors.is_root() {
+            let anchors = anchors
+                .resolve(requested)
+                .ok_or(ProofError::InvalidAnchors)?;
+            omitted_siblings.extend(
+                siblings
+                    .iter()
+                    .filter(|&&node| !is_below_anchor(node, &anchors)),
+            );
+        }
         Ok(Self {
-            siblings: siblings.collect(),
+            siblings,
+            omitted_siblings,
             tree,
             leaves: served,
             offsets,
@@ -82,18 +94,24 @@ impl<'a> Block<'a> {
     }
 
     pub fn count_payload_bytes(&self) -> usize {
-        self.offsets.count() as usize + self.list_sent_siblings().count() * blake3::OUT_LEN
+        let hash_count = self.siblings.len() - self.omitted_siblings.len();
+        self.offsets.count() as usize + hash_count * blake3::OUT_LEN
     }
 
-    /// Returns the siblings that the payload omits because the receiver has verified them.
-    pub fn list_omitted_siblings(&self) -> Vec<Node> {
-        let omitted = self.siblings.iter().filter(|(_, is_sent)| !is_sent);
-        omitted.map(|&(node, _)| node).collect()
+    /// The siblings that the payload omits because the receiver has verified them.
+    pub fn omitted_siblings(&self) -> &[Node] {
+        &self.omitted_siblings
     }
 
-    pub(crate) fn list_sent_siblings(&self) -> impl Iterator<Item = Node> {
-        let siblings = self.siblings.iter();
-        siblings.filter_map(|&(node, is_sent)| is_sent.then_some(node))
+    pub(crate) fn list_sent_siblings(&self) -> Cow<'_, [Node]> {
+        let mut siblings = Cow::Borrowed(&self.siblings[..]);
+        if !self.omitted_siblings.is_empty() {
+            let mut omitted = self.omitted_siblings.iter().peekable();
+            siblings
+                .to_mut()
+                .retain(|node| omitted.next_if_eq(&node).is_none());
+        }
+        siblings
     }
 }
 

@@ -1,15 +1,16 @@
 //! Builds payloads and node hashes from a store's bytes and the hashes that it keeps.
 
-use cep_layout::{Hash, RangeSet};
+use cep_layout::{Hash, LEAF_BYTES, RangeSet};
 
 use crate::block::Block;
-use crate::hashing::hash_pairs;
+use crate::hashing::{FULL_LEAF_BYTES, LeafHasher, hash_pairs};
+use crate::leaf_mask::{LeafMask, WINDOW_LEVEL};
 use crate::node::{GROUP_LEVEL, Node};
 use crate::row::Row;
 use crate::tree::Tree;
 
-/// Only the bytes below one node of this level, 1 MiB, are in memory at a time.
-const READ_LEVEL: u8 = GROUP_LEVEL + 6;
+/// A node that has to be hashed from its bytes, and the index of its hash in the result.
+type LowNode = (Node, usize);
 
 /// The bytes and stored hashes of one tree, as a holder or a relay has them.
 pub trait TreeSource {
@@ -39,14 +40,49 @@ impl Block<'_> {
         payload: &mut Vec<u8>,
     ) -> Result<(), S::Error> {
         let start = payload.len();
-        let siblings: Vec<Node> = self.list_sent_siblings().collect();
         payload.reserve(self.count_payload_bytes());
-        let result = source
-            .read_bytes(&self.offsets, payload)
-            .and_then(|()| compute_hashes(&self.tree, &siblings, source));
-        let hashes = result.inspect_err(|_| payload.truncate(start))?;
-        payload.extend_from_slice(hashes.as_flattened());
+        let result = self.append_payload(source, payload);
+        result.inspect_err(|_| payload.truncate(start))
+    }
+
+    /// The data is read before any hash of a group, so that a source can refuse it without other I/O.
+    fn append_payload<S: TreeSource>(
+        &self,
+        source: &mut S,
+        payload: &mut Vec<u8>,
+    ) -> Result<(), S::Error> {
+        let siblings = self.list_sent_siblings();
+        let (low, high) =
+            siblings.split_at(siblings.partition_point(|node| node.level < GROUP_LEVEL));
+        let mut data = BlockData {
+            block: self,
+            payload,
+            end_offset: 0,
+        };
+        let low_hashes = hash_nodes(&self.tree, low, source, Some(&mut data))?;
+        data.append_before(u64::MAX, source)?;
+        payload.extend_from_slice(low_hashes.as_flattened());
+        payload.extend_from_slice(compute_hashes(&self.tree, high, source)?.as_flattened());
         Ok(())
+    }
+}
+
+/// The data of a block, which is appended to its payload in file order.
+struct BlockData<'a> {
+    block: &'a Block<'a>,
+    payload: &'a mut Vec<u8>,
+    /// The file offset below which the data has been appended.
+    end_offset: u64,
+}
+
+impl BlockData<'_> {
+    fn append_before<S: TreeSource>(&mut self, end: u64, source: &mut S) -> Result<(), S::Error> {
+        let start = std::mem::replace(&mut self.end_offset, end);
+        let offsets = self.block.offsets.clip(start..end);
+        if offsets.is_empty() {
+            return Ok(());
+        }
+        source.read_bytes(&offsets, self.payload)
     }
 }
 
@@ -61,23 +97,51 @@ pub fn compute_hashes<S: TreeSource>(
     nodes: &[Node],
     source: &mut S,
 ) -> Result<Vec<Hash>, S::Error> {
+    hash_nodes(tree, nodes, source, None)
+}
+
+/// Like [`compute_hashes`]. Where `nodes` lie between the runs of `data`, one read serves both.
+fn hash_nodes<S: TreeSource>(
+    tree: &Tree,
+    nodes: &[Node],
+    source: &mut S,
+    mut data: Option<&mut BlockData>,
+) -> Result<Vec<Hash>, S::Error> {
     let mut hashes = vec![Hash::default(); nodes.len()];
     let mut low_nodes = Vec::new();
-    for (&node, hash) in nodes.iter().zip(&mut hashes) {
+    for (index, &node) in nodes.iter().enumerate() {
         match source.get_stored_hash(node)? {
-            Some(stored_hash) => *hash = stored_hash,
-            None if node.level > GROUP_LEVEL => {
-                *hash = hash_children(tree, node, source)?;
+            Some(stored_hash) => hashes[index] = stored_hash,
+            None if node.level > GROUP_LEVEL => hashes[index] = hash_children(tree, node, source)?,
+            None => {
+                low_nodes.reserve(nodes.len() - index);
+                low_nodes.push((node, index));
             }
-            None => low_nodes.push((node, hash)),
         }
     }
-    let get_ancestor = |node: Node| Node::covering(node.get_leaves().start, READ_LEVEL);
-    // The sort is stable, so each batch stays sorted.
-    low_nodes.sort_by_key(|(node, _)| get_ancestor(*node));
-    for batch in low_nodes.chunk_by_mut(|left, right| get_ancestor(left.0) == get_ancestor(right.0))
+    let get_window = |(node, _): &LowNode| Node::covering(node.get_leaves().start, WINDOW_LEVEL);
+    let mut levels =
+        Vec::from_iter(low_nodes.chunk_by(|left, right| left.0.level == right.0.level));
+    let (mut batch, mut bytes) = (Vec::new(), Vec::new());
+    while let Some(window) = levels
+        .iter()
+        .flat_map(|nodes| nodes.first())
+        .map(get_window)
+        .min()
     {
-        hash_low_nodes(tree, batch, source)?;
+        batch.clear();
+        for nodes in &mut levels {
+            let count = nodes.partition_point(|node| get_window(node) == window);
+            batch.extend_from_slice(&nodes[..count]);
+            *nodes = &nodes[count..];
+        }
+        let reader = WindowReader {
+            tree,
+            window,
+            nodes: &batch,
+            bytes: &mut bytes,
+        };
+        reader.hash_nodes(source, data.as_deref_mut(), &mut hashes)?;
     }
     Ok(hashes)
 }
@@ -94,38 +158,102 @@ fn hash_children<S: TreeSource>(tree: &Tree, node: Node, source: &mut S) -> Resu
         .unwrap_or_default())
 }
 
-/// Computes the hashes of the sorted `nodes` from their bytes, with one batch per level.
-fn hash_low_nodes<S: TreeSource>(
-    tree: &Tree,
-    nodes: &mut [(Node, &mut Hash)],
-    source: &mut S,
-) -> Result<(), S::Error> {
-    if nodes.is_empty() {
-        return Ok(());
-    }
-    let leaves = nodes.iter().map(|(node, _)| node.get_leaves()).collect();
-    let offsets = tree.get_offsets(&source.retain_held_leaves(leaves));
-    let mut data = Vec::new();
-    source.read_bytes(&offsets, &mut data)?;
-    let (mut row, mut buffer) = (Row::from_bytes(&offsets, &data), Vec::new());
-    for level_nodes in nodes.chunk_by_mut(|left, right| left.0.level == right.0.level) {
-        // A sibling that exists but is not stored lies outside `nodes`, so its parent is not used.
-        while row.level() < level_nodes[0].0.level {
-            row.fold_level(&mut buffer, |sibling| {
-                if tree.contains(sibling) {
-                    source.get_stored_hash(sibling)
-                } else {
-                    Ok(None)
-                }
-            })?;
+/// Hashes the sorted `nodes` below `window` from their bytes, with one batch per level.
+struct WindowReader<'a> {
+    tree: &'a Tree<'a>,
+    window: Node,
+    nodes: &'a [LowNode],
+    /// A buffer for reuse.
+    bytes: &'a mut Vec<u8>,
+}
+
+impl WindowReader<'_> {
+    fn hash_nodes<S: TreeSource>(
+        self,
+        source: &mut S,
+        data: Option<&mut BlockData>,
+        hashes: &mut [Hash],
+    ) -> Result<(), S::Error> {
+        let window_leaves = self.window.get_leaves();
+        let list_runs = |data: &BlockData<'_>| data.block.leaves.clip(window_leaves.clone());
+        // A single run is read straight into the payload.
+        let runs = data.as_deref().map(list_runs);
+        let runs = runs
+            .filter(|runs| runs.ranges().len() > 1)
+            .unwrap_or_default();
+        let node_leaves = self.nodes.iter().map(|(node, _)| node.get_leaves());
+        let mask = LeafMask::new(self.window, node_leaves.chain(&runs));
+        let leaves = mask.to_range_set();
+        let full_bytes = leaves.count() * LEAF_BYTES;
+        let offsets = self.tree.get_offsets(&source.retain_held_leaves(leaves));
+        if offsets.count() != full_bytes {
+            return self.hash_partial_nodes(source, hashes);
         }
-        let mut runs = row.iter_runs().peekable();
-        for (node, hash) in level_nodes {
-            while runs.next_if(|(run, _)| run.end <= node.index).is_some() {}
-            if let Some((run, hashes)) = runs.peek().filter(|(run, _)| run.start <= node.index) {
-                **hash = hashes[(node.index - run.start) as usize];
+        self.bytes.clear();
+        source.read_bytes(&offsets, self.bytes)?;
+        let (leaves, _) = self.bytes.as_chunks::<FULL_LEAF_BYTES>();
+        if let Some(data) = data.filter(|_| !runs.is_empty()) {
+            let window_bytes = self.window.get_bytes();
+            data.append_before(window_bytes.start, source)?;
+            for run in &runs {
+                let bytes = leaves[mask.get_positions(run)].as_flattened();
+                data.payload.extend_from_slice(bytes);
+            }
+            data.end_offset = window_bytes.end;
+        }
+        // With the largest nodes first, every pair of a row has one parent, and each level's nodes end its row.
+        let mut hasher = LeafHasher::with_capacity(leaves.len());
+        for (node, _) in self.nodes.iter().rev() {
+            let node_leaves = &leaves[mask.get_positions(node.get_leaves())];
+            node_leaves.iter().for_each(|leaf| hasher.add_leaf(leaf));
+        }
+        let (mut row, mut children, mut level) = (hasher.into_hashes(), Vec::new(), 0);
+        for &(node, index) in self.nodes {
+            while level < node.level {
+                std::mem::swap(&mut row, &mut children);
+                row.clear();
+                hash_pairs(&children, &mut row);
+                level += 1;
+            }
+            hashes[index] = row.pop().expect("the row has a hash for each node");
+        }
+        Ok(())
+    }
+
+    /// Also handles leaves that are not full, do not exist, or are not held.
+    fn hash_partial_nodes<S: TreeSource>(
+        self,
+        source: &mut S,
+        hashes: &mut [Hash],
+    ) -> Result<(), S::Error> {
+        let node_leaves = self.nodes.iter().map(|(node, _)| node.get_leaves());
+        let leaves = LeafMask::new(self.window, node_leaves).to_range_set();
+        let offsets = self.tree.get_offsets(&source.retain_held_leaves(leaves));
+        self.bytes.clear();
+        source.read_bytes(&offsets, self.bytes)?;
+        let (mut row, mut buffer) = (Row::from_bytes(&offsets, self.bytes), Vec::new());
+        for level_nodes in self
+            .nodes
+            .chunk_by(|left, right| left.0.level == right.0.level)
+        {
+            // A sibling that exists but is not stored lies outside `nodes`, so its parent is not used.
+            while row.level() < level_nodes[0].0.level {
+                row.fold_level(&mut buffer, |sibling| {
+                    if self.tree.contains(sibling) {
+                        source.get_stored_hash(sibling)
+                    } else {
+                        Ok(None)
+                    }
+                })?;
+            }
+            let mut runs = row.iter_runs().peekable();
+            for &(node, index) in level_nodes {
+                while runs.next_if(|(run, _)| run.end <= node.index).is_some() {}
+                if let Some((run, row)) = runs.peek().filter(|(run, _)| run.start <= node.index) {
+                    hashes[index] = row[(node.index - run.start) as usize];
+                }
             }
         }
+        Ok(())
     }
-    Ok(())
 }

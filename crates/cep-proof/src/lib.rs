@@ -16,6 +16,7 @@ mod anchors;
 mod block;
 mod encode;
 mod hashing;
+mod leaf_mask;
 mod node;
 mod row;
 mod tree;

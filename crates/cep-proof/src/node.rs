@@ -23,17 +23,20 @@ pub struct Node {
 
 impl Node {
     /// Returns the node at `level` that covers `leaf`.
+    #[inline]
     pub fn covering(leaf: u64, level: u8) -> Self {
         let index = leaf >> level;
         Self { level, index }
     }
 
     /// Returns the indexes of the leaves under this node.
+    #[inline]
     pub fn get_leaves(self) -> Range<u64> {
         self.index << self.level..(self.index + 1) << self.level
     }
 
     /// Returns the file offsets under this node.
+    #[inline]
     pub fn get_bytes(self) -> Range<u64> {
         get_leaf_bytes(self.get_leaves())
     }
@@ -55,11 +58,13 @@ impl Node {
 }
 
 /// Returns the file offsets that `leaves` cover, saturating at `u64::MAX`.
+#[inline]
 pub fn get_leaf_bytes(leaves: Range<u64>) -> Range<u64> {
     leaves.start.saturating_mul(1 << LEAF_SHIFT)..leaves.end.saturating_mul(1 << LEAF_SHIFT)
 }
 
 /// Returns the leaves that overlap the nonempty range of file offsets `bytes`.
+#[inline]
 pub fn get_covering_leaves(bytes: Range<u64>) -> Range<u64> {
     bytes.start >> LEAF_SHIFT..bytes.end.div_ceil(1 << LEAF_SHIFT)
 }

@@ -36,7 +36,7 @@ impl Row {
     /// `offsets` must include every byte that the extent has in those leaves.
     pub fn from_bytes(offsets: &RangeSet, data: &[u8]) -> Self {
         assert_eq!(offsets.count(), data.len() as u64, "one byte per offset");
-        let mut indexes = RangeSet::new();
+        let mut indexes = RangeSet::with_capacity(offsets.ranges().len());
         let mut hasher = LeafHasher::with_capacity((data.len() >> LEAF_SHIFT) + 2);
         let (mut leaf_start, mut position) = (0, 0);
         let mut runs = offsets.ranges().iter().peekable();
@@ -140,6 +140,7 @@ impl Row {
 }
 
 /// Returns the indexes just outside `run` that share a parent with one of its members.
+#[inline]
 pub(crate) fn get_run_siblings(run: &Range<u64>) -> (Option<u64>, Option<u64>) {
     (
         (run.start % 2 == 1).then(|| run.start - 1),

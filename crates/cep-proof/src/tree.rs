@@ -29,16 +29,25 @@ impl<'a> Tree<'a> {
     }
 
     /// Returns whether the extent has bytes under `node`.
+    #[inline]
     pub fn contains(&self, node: Node) -> bool {
         self.extent.overlaps(&node.get_bytes())
     }
 
+    /// Returns whether the extent has bytes in each of `leaves`, whose offsets are `offsets`.
+    pub(crate) fn contains_leaves(&self, leaves: &RangeSet, offsets: &RangeSet) -> bool {
+        if self.extent.is_contiguous() {
+            return leaves.bounds() == offsets.bounds().map(get_covering_leaves);
+        }
+        get_leaves(offsets) == *leaves
+    }
+
     /// Returns the file offsets of the extent's bytes in `leaves`.
     pub fn get_offsets(&self, leaves: &RangeSet) -> RangeSet {
-        let mut offsets = RangeSet::new();
+        let mut offsets = RangeSet::with_capacity(leaves.ranges().len());
         for run in leaves {
-            let runs = self.extent.iter_runs(get_leaf_bytes(run));
-            runs.for_each(|run| offsets.push(run));
+            self.extent
+                .for_each_run(get_leaf_bytes(run), |run| offsets.push(run));
         }
         offsets
     }
@@ -56,15 +65,18 @@ impl<'a> Tree<'a> {
         let mut indexes = leaves.clone();
         for level in 0..root_level {
             let create_node = |index| Node { level, index };
-            let find_node =
-                |index: Option<u64>| index.map(create_node).filter(|&node| self.contains(node));
+            let push_sibling = |nodes: &mut Vec<Node>, index: Option<u64>| {
+                if let Some(node) = index.map(create_node).filter(|&node| self.contains(node)) {
+                    nodes.push(node);
+                }
+            };
             for run in indexes.ranges() {
                 let (left, right) = get_run_siblings(run);
-                nodes.extend(find_node(left));
+                push_sibling(&mut nodes, left);
                 if level >= min_own_level {
                     nodes.extend(run.clone().map(create_node));
                 }
-                nodes.extend(find_node(right));
+                push_sibling(&mut nodes, right);
             }
             indexes.halve();
         }

@@ -1,5 +1,6 @@
 //! Verifies a payload against the root, and keeps the hashes that a relay needs.
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 
 use cep_layout::{Hash, RangeSet};
@@ -28,7 +29,7 @@ impl Block<'_> {
         &self,
         root: &Hash,
         payload: &'p [u8],
-        mut get_verified_hash: impl FnMut(Node) -> Option<Hash>,
+        get_verified_hash: impl FnMut(Node) -> Option<Hash>,
     ) -> Result<VerifiedBlock<'p>, ProofError> {
         let expected_bytes = self.count_payload_bytes();
         if payload.len() != expected_bytes {
@@ -38,33 +39,67 @@ impl Block<'_> {
             });
         }
         let (data, proof) = payload.split_at(self.offsets.count() as usize);
-        let mut sent_hashes = proof.as_chunks().0.iter().copied();
-        let mut siblings = self.siblings.iter().peekable();
-        let mut entries = Vec::with_capacity(2 * self.siblings.len() + data.len() / 8192);
+        let sibling_hashes = self.collect_sibling_hashes(proof.as_chunks().0, get_verified_hash)?;
+        // Below the groups, only the siblings are kept. Above, they are sorted among the own nodes.
+        let low_count = self
+            .siblings
+            .partition_point(|node| node.level < GROUP_LEVEL);
+        let siblings = self
+            .siblings
+            .iter()
+            .copied()
+            .zip(sibling_hashes.iter().copied());
+        let mut high_entries = Vec::from_iter(siblings.skip(low_count));
         let (mut row, mut buffer) = (Row::from_bytes(&self.offsets, data), Vec::new());
-        while row.level() < self.tree.get_root().level {
+        let (root_level, mut position) = (self.tree.get_root().level, 0);
+        while row.level() < root_level {
             if row.level() >= GROUP_LEVEL {
-                entries.extend(row.iter());
+                high_entries.extend(row.iter());
             }
-            row.fold_level(&mut buffer, |node| {
-                let hash = match siblings.next_if(|(sibling, _)| *sibling == node) {
-                    None => return Ok(None),
-                    Some((_, true)) => sent_hashes.next(),
-                    Some((_, false)) => get_verified_hash(node),
-                };
-                let hash = hash.ok_or(ProofError::UnknownNode(node))?;
-                entries.push((node, hash));
-                Ok(Some(hash))
-            })?;
+            let Ok(()) = row.fold_level(&mut buffer, |node| {
+                let exists = self.siblings.get(position) == Some(&node);
+                position += usize::from(exists);
+                Ok::<_, Infallible>(exists.then(|| sibling_hashes[position - 1]))
+            });
         }
         if !self.leaves.is_empty() && row.hashes() != [*root] {
             return Err(ProofError::RootMismatch);
         }
-        entries.sort_by_key(|&(node, _)| node);
-        let (nodes, hashes) = entries.into_iter().unzip();
-        let hashes = BlockHashes { nodes, hashes };
+        high_entries.sort_by_key(|&(node, _)| node);
+        let hashes = BlockHashes {
+            nodes: concatenate(&self.siblings[..low_count], &high_entries, |entry| entry.0),
+            hashes: concatenate(&sibling_hashes[..low_count], &high_entries, |entry| entry.1),
+        };
         Ok(VerifiedBlock { data, hashes })
     }
+
+    /// Returns the hash of each sibling.
+    fn collect_sibling_hashes<'p>(
+        &self,
+        sent_hashes: &'p [Hash],
+        mut get_verified_hash: impl FnMut(Node) -> Option<Hash>,
+    ) -> Result<Cow<'p, [Hash]>, ProofError> {
+        if self.omitted_siblings.is_empty() {
+            return Ok(sent_hashes.into());
+        }
+        let (mut sent, mut omitted) = (sent_hashes.iter(), self.omitted_siblings.iter().peekable());
+        let mut hashes = Vec::with_capacity(self.siblings.len());
+        for node in &self.siblings {
+            let hash = match omitted.next_if_eq(&node) {
+                Some(_) => get_verified_hash(*node),
+                None => sent.next().copied(),
+            };
+            hashes.push(hash.ok_or(ProofError::UnknownNode(*node))?);
+        }
+        Ok(hashes.into())
+    }
+}
+
+fn concatenate<T: Copy, E>(head: &[T], tail: &[E], convert: impl Fn(&E) -> T) -> Vec<T> {
+    let mut items = Vec::with_capacity(head.len() + tail.len());
+    items.extend_from_slice(head);
+    items.extend(tail.iter().map(convert));
+    items
 }
 
 /// The siblings of a verified block, and its own nodes from [`GROUP_LEVEL`] to below the root.
@@ -109,8 +144,17 @@ impl BlockHashes {
     }
 
     pub fn get_hash(&self, node: Node) -> Option<Hash> {
-        let position = self.nodes.binary_search(&node).ok()?;
-        Some(self.hashes[position])
+        self.find_hash(node, &mut 0)
+    }
+
+    /// Like [`Self::get_hash`], and without a search if `node` is at `position`, which then moves past it.
+    #[inline]
+    pub fn find_hash(&self, node: Node, position: &mut usize) -> Option<Hash> {
+        if self.nodes.get(*position) != Some(&node) {
+            *position = self.nodes.binary_search(&node).ok()?;
+        }
+        *position += 1;
+        Some(self.hashes[*position - 1])
     }
 
     /// Hashes a stored copy of the block again, and returns the leaves in its intact groups.
@@ -160,6 +204,8 @@ impl BlockHashes {
     }
 
     fn fold_level(&self, row: &mut Row, buffer: &mut Vec<Hash>) {
-        let Ok(()) = row.fold_level(buffer, |node| Ok::<_, Infallible>(self.get_hash(node)));
+        let mut position = 0;
+        let get_sibling = |node| Ok::<_, Infallible>(self.find_hash(node, &mut position));
+        let Ok(()) = row.fold_level(buffer, get_sibling);
     }
 }

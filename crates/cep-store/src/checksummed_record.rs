@@ -17,6 +17,7 @@ const PAGE_BYTES: usize = 4096;
 /// Appends a record whose body is the concatenation of `parts`, which must be shorter than 4 GiB.
 pub fn append_record(output: &mut Vec<u8>, parts: &[&[u8]]) {
     let start = output.len();
+    output.reserve(RECORD_HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>());
     output.resize(start + RECORD_HEADER_BYTES, 0);
     parts.iter().for_each(|part| output.extend_from_slice(part));
     let (header, body) = output[start..].split_at_mut(RECORD_HEADER_BYTES);

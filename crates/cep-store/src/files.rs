@@ -6,9 +6,9 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSlice, Write};
+use std::io::{self, Write};
 use std::os::fd::IntoRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// The threads of [`run_in_parallel`]. They wait for a disk or a server, not for a core.
@@ -67,26 +67,6 @@ pub(crate) fn evict_clean_pages(file: &File) -> io::Result<()> {
         None,
         rustix::fs::Advice::DontNeed,
     )?)
-}
-
-/// Writes all of `slices` from `offset` on.
-pub(crate) fn write_slices_at(file: &File, mut offset: u64, slices: &[&[u8]]) -> io::Result<()> {
-    if let [data] = slices {
-        return file.write_all_at(data, offset);
-    }
-    let mut slices: Vec<_> = slices.iter().map(|slice| IoSlice::new(slice)).collect();
-    let mut unwritten = &mut slices[..];
-    // This skips empty slices.
-    IoSlice::advance_slices(&mut unwritten, 0);
-    while !unwritten.is_empty() {
-        let length = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, unwritten, offset))?;
-        if length == 0 {
-            return Err(ErrorKind::WriteZero.into());
-        }
-        IoSlice::advance_slices(&mut unwritten, length);
-        offset += length as u64;
-    }
-    Ok(())
 }
 
 /// Syncs the file system of `directory`. Returns whether that proves all writes since `directory`
@@ -214,17 +194,6 @@ mod tests {
         ];
         let expected = [false, false, true, true, true, false];
         assert_eq!(releases.map(reports_syncfs_errors), expected);
-    }
-
-    #[test]
-    fn more_slices_than_one_system_call_takes_are_written_in_order() {
-        let expected: Vec<u8> = (0..9000).map(|index| (index % 251) as u8).collect();
-        let slices = Vec::from_iter(expected.chunks(3).flat_map(|slice| [&[], slice]));
-        let file = tempfile::tempfile().unwrap();
-        write_slices_at(&file, 5, &slices).unwrap();
-        let mut actual = vec![0; expected.len()];
-        file.read_exact_at(&mut actual, 5).unwrap();
-        assert_eq!(actual, expected);
     }
 
     #[test]

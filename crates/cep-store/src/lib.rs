@@ -24,4 +24,4 @@ mod fixture;
 
 pub use filesystem::{MountTable, MountWatcher};
 pub use io_error::IoError;
-pub use source::{BlockSource, BlockStore};
+pub use source::{BlockSource, BlockStore, ReceivedBlock, WrittenBlocks};

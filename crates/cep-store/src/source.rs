@@ -23,6 +23,40 @@ pub trait BlockSource: Send + Sync {
     fn check_block(&self, version: VersionId, block: &BlockRequest);
 }
 
+/// The leaves `served` of the response to `request`.
+pub struct ReceivedBlock<'a> {
+    pub request: &'a BlockRequest,
+    pub served: &'a RangeSet,
+    pub payload: &'a [u8],
+}
+
+/// The first blocks of a response that have been stored, and the error of the next one.
+#[derive(Debug, Default)]
+pub struct WrittenBlocks {
+    pub block_count: usize,
+    pub requested_bytes: u64,
+    pub error: Option<WriteError>,
+}
+
+impl WrittenBlocks {
+    /// Calls `write` for each of `blocks` that has a leaf, until it fails.
+    pub(crate) fn write_each(
+        blocks: &[ReceivedBlock],
+        mut write: impl FnMut(&ReceivedBlock) -> Result<u64, WriteError>,
+    ) -> Self {
+        let mut written = Self::default();
+        let result = blocks.iter().try_for_each(|block| {
+            if !block.served.is_empty() {
+                written.requested_bytes += write(block)?;
+            }
+            written.block_count += 1;
+            Ok(())
+        });
+        written.error = result.err();
+        written
+    }
+}
+
 /// Where a receiver stores its blocks: the store of a request, or the cache of an agent.
 pub trait BlockStore: BlockSource {
     fn layout(&self) -> &Arc<RequestLayout>;
@@ -41,6 +75,13 @@ pub trait BlockStore: BlockSource {
         served: &RangeSet,
         payload: &[u8],
     ) -> Result<u64, WriteError>;
+
+    /// Like [`Self::write_block`] for each of `blocks`, until one fails.
+    fn write_blocks(&self, blocks: &[ReceivedBlock]) -> WrittenBlocks {
+        WrittenBlocks::write_each(blocks, |block| {
+            self.write_block(block.request, block.served, block.payload)
+        })
+    }
 }
 
 impl BlockStore for WorkerStore {
@@ -63,5 +104,9 @@ impl BlockStore for WorkerStore {
         payload: &[u8],
     ) -> Result<u64, WriteError> {
         self.write_block(request, served, payload)
+    }
+
+    fn write_blocks(&self, blocks: &[ReceivedBlock]) -> WrittenBlocks {
+        self.write_blocks(blocks)
     }
 }

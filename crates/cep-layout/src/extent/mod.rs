@@ -99,6 +99,7 @@ impl Extent {
     }
 
     /// Returns whether the extent contains every byte of its bounds.
+    #[inline]
     pub fn is_contiguous(&self) -> bool {
         self.byte_count == self.span
     }

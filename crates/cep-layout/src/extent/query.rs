@@ -65,7 +65,11 @@ impl Extent {
     }
 
     /// Returns whether a byte lies in `window`.
+    #[inline]
     pub fn overlaps(&self, window: &Range<u64>) -> bool {
+        if matches!(self.shape, Shape::Dense) {
+            return !intersect_ranges(window, &self.bounds()).is_empty();
+        }
         self.find_next(window.start)
             .is_some_and(|next| next < window.end)
     }
@@ -104,6 +108,16 @@ impl Extent {
             window.start = run.end;
             (!run.is_empty()).then_some(run)
         })
+    }
+
+    /// Calls `visitor` with each of [`Self::iter_runs`], several times as fast.
+    #[inline]
+    pub fn for_each_run(&self, window: Range<u64>, mut visitor: impl FnMut(Range<u64>)) {
+        match intersect_ranges(&window, &self.bounds()) {
+            run if run.is_empty() => {}
+            run if self.max_gap == 0 => visitor(run),
+            _ => self.visit(0, &window, 0, &mut visitor),
+        }
     }
 
     /// Returns the bytes in `window` as explicit ranges.
@@ -157,7 +171,14 @@ impl Extent {
             Shape::Repeat(repeat) => {
                 let mut base = window.start - (window.start - start) % repeat.stride;
                 while base < window.end {
-                    repeat.body.visit(base, &window, max_gap, visitor);
+                    if matches!(repeat.body.shape, Shape::Dense) {
+                        let run = intersect_ranges(&window, &(base..base + repeat.body.span));
+                        if !run.is_empty() {
+                            visitor(run);
+                        }
+                    } else {
+                        repeat.body.visit(base, &window, max_gap, visitor);
+                    }
                     base += repeat.stride;
                 }
             }

@@ -8,6 +8,7 @@ use cep_core::source_choice::Source;
 use cep_core::worker::Delivery;
 use cep_messages::pull::BlockRequest;
 use cep_store::worker::WriteError;
+use cep_store::{ReceivedBlock, WrittenBlocks};
 
 use super::{Receiver, ReceiverEvent};
 use crate::pool::Response;
@@ -54,43 +55,41 @@ impl Receiver {
         if self.state.lock().is_stopped {
             return None;
         }
-        let (mut selected_bytes, mut has_verified_block) = (0, false);
-        for (index, block) in response.blocks.iter().enumerate() {
-            let leaves = block.get_served_leaves();
-            if leaves.is_empty() {
-                continue;
+        let blocks = Vec::from_iter(response.blocks.iter().map(|block| ReceivedBlock {
+            request: &block.request,
+            served: block.get_served_leaves(),
+            payload: &block.payload,
+        }));
+        let has_verified_block = blocks.iter().any(|block| !block.served.is_empty());
+        let written = match has_verified_block {
+            true => self.store.write_blocks(&blocks),
+            false => WrittenBlocks::default(),
+        };
+        let selected_bytes = written.requested_bytes;
+        self.received_bytes
+            .fetch_add(selected_bytes, Ordering::Relaxed);
+        if source.holder.is_none() {
+            self.relayed_bytes
+                .fetch_add(selected_bytes, Ordering::Relaxed);
+        }
+        match written.error {
+            None => {}
+            Some(WriteError::Proof(error)) => {
+                let segment = blocks[written.block_count].request.segment;
+                tracing::warn!("a block of segment {segment} failed verification: {error}");
+                self.emit(ReceiverEvent::ChecksumFailure);
+                // The pull fails as a whole, but its earlier blocks must not be pulled again.
+                self.update(|worker, _| {
+                    for block in &blocks[..written.block_count] {
+                        worker.handle_verified(block.request.segment, block.served, 0);
+                    }
+                });
+                return Some(response.blocks.swap_remove(written.block_count).request);
             }
-            let byte_count = match self
-                .store
-                .write_block(&block.request, leaves, &block.payload)
-            {
-                Ok(byte_count) => byte_count,
-                Err(WriteError::Proof(error)) => {
-                    let segment = block.request.segment;
-                    tracing::warn!("a block of segment {segment} failed verification: {error}");
-                    self.emit(ReceiverEvent::ChecksumFailure);
-                    // The pull fails as a whole, but its earlier blocks must not be pulled again.
-                    self.update(|worker, _| {
-                        for block in &response.blocks[..index] {
-                            worker.handle_verified(
-                                block.request.segment,
-                                block.get_served_leaves(),
-                                0,
-                            );
-                        }
-                    });
-                    return Some(response.blocks.swap_remove(index).request);
-                }
-                Err(WriteError::Io(error)) => {
-                    self.emit(ReceiverEvent::Failed(error.into()));
-                    self.stop();
-                    return None;
-                }
-            };
-            (selected_bytes, has_verified_block) = (selected_bytes + byte_count, true);
-            self.received_bytes.fetch_add(byte_count, Ordering::Relaxed);
-            if source.holder.is_none() {
-                self.relayed_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            Some(WriteError::Io(error)) => {
+                self.emit(ReceiverEvent::Failed(error.into()));
+                self.stop();
+                return None;
             }
         }
         if has_verified_block {

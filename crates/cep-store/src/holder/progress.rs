@@ -6,10 +6,8 @@
 use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
-
-use parking_lot::Mutex;
 
 use crate::files::run_in_parallel;
 
@@ -19,7 +17,13 @@ thread_local! {
 
 /// The time of an operation's last step and whether it is cancelled, which its threads share.
 #[derive(Clone)]
-pub struct ProgressClock(Arc<Mutex<Instant>>, Arc<AtomicBool>);
+pub struct ProgressClock(Arc<StepTime>, Arc<AtomicBool>);
+
+struct StepTime {
+    origin: Instant,
+    /// Since `origin`. The threads of an operation write it once per millisecond, not once per step.
+    milliseconds: AtomicU64,
+}
 
 /// Makes an operation fail at its next file or read when this value is dropped.
 pub struct CancellationGuard(Arc<AtomicBool>);
@@ -32,7 +36,11 @@ impl Drop for CancellationGuard {
 
 impl ProgressClock {
     pub fn start() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now())), Arc::default())
+        let time = StepTime {
+            origin: Instant::now(),
+            milliseconds: AtomicU64::new(0),
+        };
+        Self(Arc::new(time), Arc::default())
     }
 
     pub fn cancel_on_drop(&self) -> CancellationGuard {
@@ -55,16 +63,22 @@ impl ProgressClock {
 
     /// Makes all further steps of this thread restart this clock.
     pub(super) fn observe_thread(&self) {
-        CURRENT_CLOCK.set(self.clone());
+        if !CURRENT_CLOCK.with_borrow(|clock| Arc::ptr_eq(&clock.0, &self.0)) {
+            CURRENT_CLOCK.set(self.clone());
+        }
     }
 
     pub fn restart(&self) {
-        *self.0.lock() = Instant::now();
+        let milliseconds = self.0.origin.elapsed().as_millis() as u64;
+        if self.0.milliseconds.load(Ordering::Relaxed) != milliseconds {
+            self.0.milliseconds.store(milliseconds, Ordering::Relaxed);
+        }
     }
 
     /// Returns the time since the last step.
     pub fn get_stall_duration(&self) -> Duration {
-        self.0.lock().elapsed()
+        let step_time = Duration::from_millis(self.0.milliseconds.load(Ordering::Relaxed));
+        self.0.origin.elapsed().saturating_sub(step_time)
     }
 }
 
@@ -87,7 +101,11 @@ pub(crate) fn run_steps_in_parallel<T: Sync, E: Send>(
     operation: impl Fn(&T) -> Result<(), E> + Sync,
 ) -> Result<(), E> {
     let clock = ProgressClock::get_current();
-    run_in_parallel(items, |item| clock.observe_steps(|| operation(item)))
+    run_in_parallel(items, |item| {
+        clock.observe_thread();
+        clock.restart();
+        operation(item)
+    })
 }
 
 #[cfg(test)]
@@ -98,17 +116,16 @@ mod tests {
     #[test]
     fn only_the_steps_of_its_own_operation_restart_a_clock() {
         let [blocked, active] = [(); 2].map(|()| ProgressClock::start());
-        let blocked_at = *blocked.0.lock();
-        let unreached_time = Instant::now() + Duration::from_secs(3600);
+        blocked.0.milliseconds.store(u64::MAX, Ordering::Relaxed);
         active.observe_steps(|| {
-            *active.0.lock() = unreached_time;
+            active.0.milliseconds.store(u64::MAX, Ordering::Relaxed);
             let step = || {
                 record_progress();
                 Ok(())
             };
             run_on_all_cores(step).unwrap();
         });
-        assert!(*active.0.lock() < unreached_time);
-        assert_eq!(*blocked.0.lock(), blocked_at);
+        assert_ne!(active.0.milliseconds.load(Ordering::Relaxed), u64::MAX);
+        assert_eq!(blocked.0.milliseconds.load(Ordering::Relaxed), u64::MAX);
     }
 }

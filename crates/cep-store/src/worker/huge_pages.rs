@@ -8,11 +8,11 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::sync::Once;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use crate::files::write_slices_at;
 use crate::pages::HUGE_PAGE_BYTES;
 
 /// The unit of allocation. Each one waits for every busy core once, whatever its size.
@@ -43,15 +43,14 @@ impl HugePages {
         }
     }
 
-    pub fn write(&self, file: &File, offset: u64, slices: &[&[u8]]) -> io::Result<()> {
-        let byte_count: usize = slices.iter().map(|slice| slice.len()).sum();
+    pub fn write(&self, file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
         let first = offset as usize / REGION_BYTES;
-        let end = (offset as usize + byte_count).div_ceil(REGION_BYTES);
+        let end = (offset as usize + data.len()).div_ceil(REGION_BYTES);
         for index in first..end.min(self.regions.len()) {
             self.regions[index].call_once(|| self.allocate_region(file, index));
         }
         self.active_write_count.fetch_add(1, Ordering::Relaxed);
-        let result = write_slices_at(file, offset, slices);
+        let result = file.write_all_at(data, offset);
         self.active_write_count.fetch_sub(1, Ordering::Relaxed);
         result
     }
@@ -115,8 +114,6 @@ fn collapse_region(file: &File, offset: i64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::FileExt;
-
     use super::*;
 
     #[test]
@@ -128,8 +125,8 @@ mod tests {
         file.set_len(length).unwrap();
         file.write_all_at(&[7], 9_000).unwrap();
         let huge_pages = HugePages::new(length);
-        huge_pages.write(&file, 9_001, &[&[8]]).unwrap();
-        huge_pages.write(&file, length - 10, &[&[9; 10]]).unwrap();
+        huge_pages.write(&file, 9_001, &[8]).unwrap();
+        huge_pages.write(&file, length - 10, &[9; 10]).unwrap();
         let mut bytes = [1; 4];
         file.read_exact_at(&mut bytes, 8_999).unwrap();
         assert_eq!(

@@ -82,22 +82,35 @@ impl Journal {
         })
     }
 
-    /// Appends `record`, which includes its header. It survives this process at once.
-    pub fn append(&self, record: &[u8]) -> Result<Location, StoreError> {
-        let mut tail = self.tail.lock();
-        let location = Location {
-            offset: tail.offset + tail.bytes.len() as u64,
-            length: record.len() as u32,
-        };
-        if self.file.is_none() {
-            tail.records.insert(location.offset, record.into());
-            tail.offset += record.len() as u64;
+    /// Appends `records` of the given `lengths`, which include their headers, and returns the offset of
+    /// the first. They survive this process at once.
+    pub fn append(
+        &self,
+        mut records: &[u8],
+        lengths: impl Iterator<Item = u32>,
+    ) -> Result<u64, StoreError> {
+        let tail = &mut *self.tail.lock();
+        let offset = tail.offset + tail.bytes.len() as u64;
+        let Some((file, path)) = &self.file else {
+            for length in lengths {
+                let record;
+                (record, records) = records.split_at(length as usize);
+                tail.records.insert(tail.offset, record.into());
+                tail.offset += u64::from(length);
+            }
             tail.synced_offset = tail.offset;
-            return Ok(location);
+            return Ok(offset);
+        };
+        if tail.is_closed || !tail.bytes.is_empty() {
+            tail.bytes.extend_from_slice(records);
+            return self.write_tail(tail).map(|()| offset);
         }
-        tail.bytes.extend_from_slice(record);
-        self.write_tail(&mut tail)?;
-        Ok(location)
+        let result = file.write_all_at(records, offset);
+        match result {
+            Ok(()) => tail.offset += records.len() as u64,
+            Err(_) => tail.bytes.extend_from_slice(records),
+        }
+        Ok(result.context("write", path).map(|()| offset)?)
     }
 
     fn write_tail(&self, tail: &mut Tail) -> Result<(), StoreError> {

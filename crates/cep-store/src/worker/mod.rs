@@ -28,6 +28,7 @@ mod block_index;
 mod blocks;
 mod cancellation;
 mod claim;
+mod edges;
 mod error;
 mod existing_output;
 mod extraction;
@@ -54,6 +55,7 @@ mod write_checksum;
 mod write_hints;
 mod write_monitor;
 mod writer_token;
+mod writing;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -64,10 +64,10 @@ impl PackedPayload {
         })
     }
 
-    pub fn write(&self, offset: u64, slices: &[&[u8]]) -> Result<(), StoreError> {
+    pub fn write(&self, offset: u64, data: &[u8]) -> Result<(), StoreError> {
         let result = match &self.huge_pages {
-            Some(huge_pages) => huge_pages.write(&self.file, offset, slices),
-            None => write_and_start_writeback(&self.file, offset, slices),
+            Some(huge_pages) => huge_pages.write(&self.file, offset, data),
+            None => write_and_start_writeback(&self.file, offset, data),
         };
         Ok(result.context("write", &self.path)?)
     }

@@ -15,9 +15,6 @@ use super::tree_payload::TreePayload;
 use super::window::WindowPayload;
 use crate::io_error::IoContext;
 
-/// Slices that are shorter on average are concatenated faster than the kernel gathers them.
-const MIN_GATHERED_BYTES: usize = 1024;
-
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
 pub(super) enum Payload {
     Memory(Arc<MemoryPayload>),
@@ -64,7 +61,7 @@ impl Payload {
                 Self::Packed(PackedPayload::new(file, path, layout.requested_bytes()))
             }
             OutputForm::Tree { strip_prefix } => {
-                Self::Tree(TreePayload::new(file, path, layout, strip_prefix.clone()))
+                Self::Tree(TreePayload::new(file, path, layout, strip_prefix))
             }
         })
     }
@@ -80,26 +77,9 @@ impl Payload {
                 window.write(offset, data);
                 Ok(())
             }
-            Self::Packed(packed) => packed.write(offset, &[data]),
+            Self::Packed(packed) => packed.write(offset, data),
             Self::Partial(_) => Err(StoreError::Unsupported("a partial output is read-only")),
             Self::Tree(tree) => tree.write(file, offset, data),
-        }
-    }
-
-    /// Writes the concatenation of `slices` like [`Self::write`].
-    pub fn write_slices(
-        &self,
-        file: FileId,
-        offset: u64,
-        slices: &[&[u8]],
-    ) -> Result<(), StoreError> {
-        let byte_count: usize = slices.iter().map(|slice| slice.len()).sum();
-        match (self, slices) {
-            (_, [data]) => self.write(file, offset, data),
-            (Self::Packed(packed), _) if byte_count >= slices.len() * MIN_GATHERED_BYTES => {
-                packed.write(offset, slices)
-            }
-            _ => self.write(file, offset, &slices.concat()),
         }
     }
 

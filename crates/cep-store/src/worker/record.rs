@@ -4,10 +4,10 @@
 //! the bytes of those leaves that are not requested and so are not in the payload.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord};
-use cep_proof::{BlockHashes, MAX_BLOCK_LEAF_COUNT, Tree};
+use cep_layout::{Extent, LEAF_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord};
+use cep_proof::{BlockHashes, MAX_BLOCK_LEAF_COUNT, Tree, get_leaf_bytes};
 use lru::LruCache;
 
 use super::journal::Location;
@@ -16,44 +16,66 @@ use crate::checksummed_record::append_record;
 /// The limit of the encoded size of the cached records. Decoding about doubles it.
 const CACHE_BYTES: usize = 2 << 20;
 
-/// Where the bytes of a [`Piece`] are stored.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Storage {
-    Payload { packed_offset: u64 },
-    Edge { position: usize },
-}
-
-/// Consecutive file offsets that are all requested or all not requested.
-#[derive(Clone, Debug)]
-pub(super) struct Piece {
-    pub offsets: Range<u64>,
-    pub storage: Storage,
-}
-
-impl Piece {
-    pub fn len(&self) -> usize {
-        (self.offsets.end - self.offsets.start) as usize
-    }
-}
-
 pub(super) struct Record {
     pub leaves: RangeSet,
     pub hashes: BlockHashes,
-    /// All bytes of the leaves, in file order.
-    pub pieces: Vec<Piece>,
-    pub edge_bytes: Vec<u8>,
+    edge_bytes: Vec<u8>,
+    /// The number of edge bytes before each run of `leaves`, and then their total.
+    edge_starts: OnceLock<Vec<u32>>,
+}
+
+/// The bytes of a segment, and those of them that are requested.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentExtents<'a> {
+    pub all: &'a Extent,
+    pub selected: &'a Extent,
+}
+
+impl<'a> SegmentExtents<'a> {
+    pub fn new(layout: &'a RequestLayout, segment: &'a SegmentRecord) -> Self {
+        Self {
+            all: &segment.extent,
+            selected: layout.get_selected_extent(segment.id),
+        }
+    }
+
+    pub fn count_edge_bytes(self, offsets: Range<u64>) -> u64 {
+        self.all.count_bytes(offsets.clone()) - self.selected.count_bytes(offsets)
+    }
 }
 
 impl Record {
-    /// Returns the record with its header.
-    pub fn encode(&self, segment: SegmentId) -> Vec<u8> {
+    pub fn new(leaves: RangeSet, hashes: BlockHashes, edge_bytes: Vec<u8>) -> Self {
+        Self {
+            leaves,
+            hashes,
+            edge_bytes,
+            edge_starts: OnceLock::new(),
+        }
+    }
+
+    /// Appends the record with its header to `output`.
+    pub fn encode(&self, segment: SegmentId, output: &mut Vec<u8>) {
         let head = cep_messages::encode(&(segment, &self.leaves));
-        let mut bytes = Vec::new();
-        append_record(
-            &mut bytes,
-            &[&head, self.hashes.as_bytes(), &self.edge_bytes],
-        );
-        bytes
+        append_record(output, &[&head, self.hashes.as_bytes(), &self.edge_bytes]);
+    }
+
+    /// Returns the edge bytes from the file offset `offset` on, which is in one of the leaves.
+    pub fn get_edge_bytes(&self, extents: SegmentExtents, offset: u64) -> &[u8] {
+        let runs = self.leaves.ranges();
+        let index = runs.partition_point(|run| run.end <= offset / LEAF_BYTES);
+        let skipped_bytes = extents.count_edge_bytes(runs[index].start * LEAF_BYTES..offset);
+        &self.edge_bytes[self.get_edge_starts(extents)[index] as usize + skipped_bytes as usize..]
+    }
+
+    fn get_edge_starts(&self, extents: SegmentExtents) -> &[u32] {
+        self.edge_starts.get_or_init(|| {
+            let ends = self.leaves.iter().scan(0, |end, run| {
+                *end += extents.count_edge_bytes(get_leaf_bytes(run)) as u32;
+                Some(*end)
+            });
+            std::iter::once(0).chain(ends).collect()
+        })
     }
 
     /// Returns the segment and leaves of a record body and the rest of it, or `None` if the record
@@ -73,16 +95,9 @@ impl Record {
         let (segment, leaves, rest) = Self::decode_head(layout, body)?;
         let tree = Tree::new(&segment.extent);
         let (hashes, edge_bytes) = BlockHashes::decode(&tree, &leaves, rest)?;
-        let pieces = split_pieces(layout, segment, &tree.get_offsets(&leaves));
-        let edges = pieces
-            .iter()
-            .filter(|piece| matches!(piece.storage, Storage::Edge { .. }));
-        (edges.map(Piece::len).sum::<usize>() == edge_bytes.len()).then(|| Self {
-            leaves,
-            hashes,
-            pieces,
-            edge_bytes: edge_bytes.to_vec(),
-        })
+        let record = Self::new(leaves, hashes, edge_bytes.to_vec());
+        let edge_starts = record.get_edge_starts(SegmentExtents::new(layout, segment));
+        (*edge_starts.last()? as usize == edge_bytes.len()).then_some(record)
     }
 }
 
@@ -96,36 +111,6 @@ pub(super) fn are_leaves_selected(
     leaves
         .iter()
         .all(|run| selected.expand_leaves(run.clone()).ranges() == [run])
-}
-
-/// Cuts the file offsets `offsets` of `segment` into requested pieces and edges.
-pub(super) fn split_pieces(
-    layout: &RequestLayout,
-    segment: &SegmentRecord,
-    offsets: &RangeSet,
-) -> Vec<Piece> {
-    let selected = layout.get_selected_extent(segment.id);
-    let mut pieces = Vec::with_capacity(offsets.ranges().len() * 3);
-    let mut position = 0;
-    let mut push_edge = |pieces: &mut Vec<Piece>, offsets: Range<u64>| {
-        if !offsets.is_empty() {
-            let storage = Storage::Edge { position };
-            position += (offsets.end - offsets.start) as usize;
-            pieces.push(Piece { offsets, storage });
-        }
-    };
-    for run in offsets {
-        let mut edge_start = run.start;
-        for offsets in selected.iter_runs(run.clone()) {
-            push_edge(&mut pieces, edge_start..offsets.start);
-            edge_start = offsets.end;
-            let packed_offset = layout.get_packed_offset(segment.file, offsets.start);
-            let storage = Storage::Payload { packed_offset };
-            pieces.push(Piece { offsets, storage });
-        }
-        push_edge(&mut pieces, edge_start..run.end);
-    }
-    pieces
 }
 
 /// The most recently used records. Relaying and anchors mostly need those.
@@ -150,7 +135,7 @@ impl RecordCache {
     }
 
     pub fn insert(&mut self, location: Location, record: Arc<Record>) {
-        let size = location.length as usize + size_of::<Record>() + size_of_val(&*record.pieces);
+        let size = location.length as usize + size_of::<Record>();
         while self.byte_count + size > CACHE_BYTES
             && let Some((_, (_, evicted_size))) = self.records.pop_lru()
         {

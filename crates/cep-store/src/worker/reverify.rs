@@ -4,19 +4,18 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use cep_layout::{
-    FileId, GROUP_BYTES, LEAF_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord,
-};
-use cep_proof::{Tree, TreeSource};
+use cep_layout::{FileId, RangeSet, RequestLayout, SegmentId, SegmentRecord, intersect_ranges};
+use cep_proof::{GROUP_LEVEL, Tree, TreeSource, get_leaf_bytes};
 
 use super::WorkerStore;
 use super::block_index::Entry;
+use super::edges::SeparatedBytes;
 use super::error::StoreError;
 use super::final_check::Evidence;
 use super::journal::Location;
 use super::leaf_spans::Spans;
 use super::payload::Payload;
-use super::record::{Record, Storage, split_pieces};
+use super::record::{Record, SegmentExtents};
 use super::view::View;
 use crate::holder::progress::record_progress;
 
@@ -165,12 +164,12 @@ impl WorkerStore {
                 mut intact_leaves,
                 damage,
                 ..
-            } = hash_block(&self.payload, segment, &record);
+            } = hash_block(&self.layout, &self.payload, segment, &record);
             unverified.has_read_error |= matches!(damage, Some(Damage::Unreadable(_)));
             if let Some(output) = &unverified.output
                 && intact_leaves != record.leaves
             {
-                let block = hash_block(output, segment, &record);
+                let block = hash_block(&self.layout, output, segment, &record);
                 let leaves = block.intact_leaves.subtract(&intact_leaves);
                 self.restore_leaves(segment, &block, &leaves)?;
                 intact_leaves = intact_leaves.union(&leaves);
@@ -224,8 +223,10 @@ impl WorkerStore {
             }
         }
         let _gate = self.lock_for_writing()?;
-        let pieces = split_pieces(&self.layout, segment, &offsets);
-        self.write_pieces(segment, &pieces, &data).map(drop)
+        let selected = self.layout.get_selected_extent(segment.id);
+        let requested = SeparatedBytes::new(selected, &offsets, &data).requested;
+        self.write_requested_bytes(segment, &offsets, &requested)
+            .map(drop)
     }
 
     /// Returns the leaves that were held until a check found them damaged, and forgets them. They
@@ -253,7 +254,7 @@ impl WorkerStore {
         match self.load_record(entry.location) {
             Ok(record) => {
                 let held = entry.intact_leaves.as_deref().unwrap_or(&record.leaves);
-                let block = hash_block(payload, segment, &record);
+                let block = hash_block(&self.layout, payload, segment, &record);
                 let intact = held.intersect(&block.intact_leaves);
                 (intact != *held).then(|| EntryDamage {
                     leaves: held.subtract(&intact),
@@ -294,15 +295,20 @@ impl WorkerStore {
         let mut entries = self.index.lock().find_entries(segment.id, &leaves);
         // A second read of its record may succeed.
         entries.retain(|other| other.location != entry.location);
-        leaves.subtract(&View::load(self, segment, &entries).held_leaves)
+        leaves.subtract(View::load(self, segment, &entries).get_held_leaves())
     }
 }
 
-fn hash_block(payload: &Payload, segment: &SegmentRecord, record: &Arc<Record>) -> HashedBlock {
+fn hash_block(
+    layout: &RequestLayout,
+    payload: &Payload,
+    segment: &SegmentRecord,
+    record: &Arc<Record>,
+) -> HashedBlock {
     let tree = Tree::new(&segment.extent);
     let offsets = tree.get_offsets(&record.leaves);
     let mut data = Vec::new();
-    let mut view = View::of_record(payload, segment, record.clone());
+    let mut view = View::of_record(layout, payload, segment, record.clone());
     if let Err(error) = view.read_bytes(&offsets, &mut data) {
         let is_absent = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof);
         return HashedBlock {
@@ -317,7 +323,10 @@ fn hash_block(payload: &Payload, segment: &SegmentRecord, record: &Arc<Record>) 
             && !record
                 .leaves
                 .subtract(intact)
-                .subtract(&list_edge_groups(record))
+                .subtract(&list_edge_groups(
+                    SegmentExtents::new(layout, segment),
+                    record,
+                ))
                 .is_empty()
     });
     let intact_leaves = intact_leaves.unwrap_or_default();
@@ -331,14 +340,17 @@ fn hash_block(payload: &Payload, segment: &SegmentRecord, record: &Arc<Record>) 
 }
 
 /// Returns the leaves of the groups that have edge bytes in `record`.
-fn list_edge_groups(record: &Record) -> RangeSet {
-    let group_leaf_count = GROUP_BYTES / LEAF_BYTES;
-    let pieces = record.pieces.iter();
-    let edges = pieces.filter(|piece| matches!(piece.storage, Storage::Edge { .. }));
-    edges
-        .map(|piece| piece.offsets.start / GROUP_BYTES..piece.offsets.end.div_ceil(GROUP_BYTES))
-        .map(|groups| groups.start * group_leaf_count..groups.end * group_leaf_count)
-        .collect()
+fn list_edge_groups(extents: SegmentExtents, record: &Record) -> RangeSet {
+    let mut groups = RangeSet::new();
+    for run in &record.leaves {
+        for index in run.start >> GROUP_LEVEL..=(run.end - 1) >> GROUP_LEVEL {
+            let group = index << GROUP_LEVEL..(index + 1) << GROUP_LEVEL;
+            if extents.count_edge_bytes(get_leaf_bytes(intersect_ranges(&run, &group))) > 0 {
+                groups.push(group);
+            }
+        }
+    }
+    groups
 }
 
 /// Returns the index entry of `record`, or `None` if no leaf is intact.

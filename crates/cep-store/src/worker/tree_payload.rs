@@ -3,6 +3,7 @@
 //! Files are opened per operation, relative to the root's descriptor. So the store needs few
 //! descriptors and keeps working after the root is renamed. `RequestLayout` has validated the names.
 
+mod fingerprint;
 mod monitoring;
 
 use std::cmp::Ordering;
@@ -22,7 +23,6 @@ use rustix::io::Errno;
 
 use self::monitoring::TreeMonitor;
 use super::error::StoreError;
-use super::final_check::hash_attributes;
 use super::state::{is_file_at, remove_path};
 use super::write_hints::write_and_start_writeback;
 use crate::files::{
@@ -39,7 +39,8 @@ pub(super) struct TreePayload {
     /// The root's path when it was opened.
     path: PathBuf,
     layout: Arc<RequestLayout>,
-    strip_prefix: String,
+    /// The bytes of each name before its path relative to the root.
+    prefix_length: usize,
     unsynced_files: Mutex<BTreeSet<FileId>>,
     /// The first failed `close`, which may concern any earlier write to its file. The lock is shared
     /// during each `close`, so that `sync` can wait for one that has taken the error from its fsync.
@@ -54,22 +55,19 @@ struct Scan {
     short_file_count: usize,
     /// The relative paths of entries that have an unknown name or the wrong type, or are too long.
     unexpected_paths: Vec<PathBuf>,
-    /// The sum of the attribute hashes of the requested files.
-    fingerprint: u64,
 }
 
 impl TreePayload {
-    pub fn new(
-        root: File,
-        path: PathBuf,
-        layout: Arc<RequestLayout>,
-        strip_prefix: String,
-    ) -> Self {
+    pub fn new(root: File, path: PathBuf, layout: Arc<RequestLayout>, strip_prefix: &str) -> Self {
+        let first_name = layout.files().first().map_or("", |file| &file.name);
+        let relative_path = Path::new(first_name).strip_prefix(strip_prefix);
+        let prefix_length =
+            relative_path.map_or(0, |path| first_name.len() - path.as_os_str().len());
         Self {
             root,
             path,
             layout,
-            strip_prefix,
+            prefix_length,
             unsynced_files: Mutex::default(),
             close_failure: RwLock::default(),
             monitor: None,
@@ -78,8 +76,7 @@ impl TreePayload {
 
     /// Returns the path of `file` relative to the root.
     fn get_relative_path<'a>(&self, file: &'a FileRecord) -> &'a Path {
-        let name = Path::new(&file.name);
-        name.strip_prefix(&self.strip_prefix).unwrap_or(name)
+        Path::new(file.name.get(self.prefix_length..).unwrap_or(&file.name))
     }
 
     fn find_relative_path(&self, file: FileId) -> &Path {
@@ -91,7 +88,7 @@ impl TreePayload {
         let offset = packed_offset - self.layout.get_packed_offset(file, 0);
         self.update_file(file, |target| {
             self.check_monitored_inode(file, target);
-            write_and_start_writeback(target, offset, &[data])
+            write_and_start_writeback(target, offset, data)
         })
     }
 
@@ -171,10 +168,14 @@ impl TreePayload {
     }
 
     fn get_status(&self, name: &Path) -> Result<Stat, StoreError> {
-        let result = self.resolve_name(name, |directory, name| {
+        let result = self.read_status(name);
+        result.or_else(|_| Ok(result.context("stat", &self.path.join(name))?))
+    }
+
+    fn read_status(&self, name: &Path) -> rustix::io::Result<Stat> {
+        self.resolve_name(name, |directory, name| {
             rustix::fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW)
-        });
-        Ok(result.context("stat", &self.path.join(name))?)
+        })
     }
 
     fn open_file(&self, name: &Path, flags: OFlags) -> rustix::io::Result<File> {
@@ -255,9 +256,11 @@ impl TreePayload {
     /// Returns an empty tree of the same files in the directory `path`.
     pub fn create_sibling(&self, path: &Path) -> Result<Self, StoreError> {
         let root = fs::create_dir(path).and_then(|()| File::open(path));
-        let (layout, strip_prefix) = (self.layout.clone(), self.strip_prefix.clone());
         let root = root.context("create", path)?;
-        Ok(Self::new(root, path.to_owned(), layout, strip_prefix))
+        Ok(Self {
+            prefix_length: self.prefix_length,
+            ..Self::new(root, path.to_owned(), self.layout.clone(), "")
+        })
     }
 
     pub fn remove_unexpected_entries(&self) -> Result<(), StoreError> {
@@ -280,13 +283,6 @@ impl TreePayload {
         let missing_count = self.layout.files().len() - scan.full_length_files.len();
         let describe_missing = || format!("{missing_count} files are missing");
         Ok(defect.or_else(|| (missing_count > 0).then(describe_missing)))
-    }
-
-    /// Returns `None` if the tree has a defect.
-    pub fn read_fingerprint(&self) -> Result<Option<u64>, StoreError> {
-        let (scan, defect) = self.list_complete_files()?;
-        let has_all_files = scan.full_length_files.len() == self.layout.files().len();
-        Ok((has_all_files && defect.is_none()).then_some(scan.fingerprint))
     }
 
     /// Returns the packed offsets of the files that have their full length, and describes any other
@@ -374,7 +370,6 @@ impl TreePayload {
         run_steps_in_parallel(&files, |&(name, file)| {
             let status = self.get_status(name)?;
             let mut scan = scan.lock();
-            scan.fingerprint = scan.fingerprint.wrapping_add(hash_attributes(&status));
             match (status.st_size as u64).cmp(&file.length) {
                 Ordering::Less => scan.short_file_count += 1,
                 Ordering::Equal => scan.full_length_files.push(file.id),

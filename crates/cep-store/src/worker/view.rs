@@ -2,42 +2,60 @@
 //!
 //! Any set of records proves all of its own leaves, so a view need not include every record.
 
+use std::cell::OnceCell;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
-use cep_layout::{Hash, RangeSet, SegmentRecord, intersect_ranges};
+use cep_layout::{Hash, LEAF_BYTES, RangeSet, RequestLayout, SegmentRecord};
 use cep_proof::{GROUP_LEVEL, Node, TreeSource};
 
 use super::WorkerStore;
 use super::block_index::Entry;
+use super::edges::merge_bytes;
 use super::journal::Location;
 use super::payload::Payload;
-use super::record::{Record, Storage};
+use super::record::{Record, SegmentExtents};
 
 /// Payload ranges that are at most this far apart are read with one system call.
 const MAX_READ_GAP_BYTES: u64 = 4096;
 
 pub(super) struct View<'a> {
+    layout: &'a RequestLayout,
     payload: &'a Payload,
     segment: &'a SegmentRecord,
-    /// Each record, with its intact leaves if some of its groups are damaged.
-    records: Vec<(Arc<Record>, Option<Arc<RangeSet>>)>,
-    pub held_leaves: RangeSet,
+    records: Vec<ViewedRecord>,
+    held_leaves: OnceCell<RangeSet>,
     /// Whether a record was left out because it could not be read.
     pub is_damaged: bool,
 }
 
-/// A range of the payload, and its position in the caller's buffer.
-struct PayloadRead {
-    packed_offset: u64,
-    position: usize,
-    length: usize,
+struct ViewedRecord {
+    record: Arc<Record>,
+    /// Set if some of its groups are damaged.
+    intact_leaves: Option<Arc<RangeSet>>,
+    /// Where the next hash of a proof is likely to be.
+    hash_position: usize,
 }
 
-impl PayloadRead {
-    fn get_packed_end(&self) -> u64 {
-        self.packed_offset + self.length as u64
+impl ViewedRecord {
+    fn new(record: Arc<Record>, intact_leaves: Option<Arc<RangeSet>>) -> Self {
+        Self {
+            record,
+            intact_leaves,
+            hash_position: 0,
+        }
     }
+
+    fn get_held_leaves(&self) -> &RangeSet {
+        self.intact_leaves.as_deref().unwrap_or(&self.record.leaves)
+    }
+}
+
+/// A run of file offsets, and the packed offsets of its requested bytes.
+struct RunRead {
+    offsets: Range<u64>,
+    packed_offsets: Range<u64>,
 }
 
 impl WorkerStore {
@@ -55,95 +73,87 @@ impl WorkerStore {
 
 impl<'a> View<'a> {
     pub fn load(store: &'a WorkerStore, segment: &'a SegmentRecord, entries: &[Entry]) -> Self {
-        let mut records = Vec::with_capacity(entries.len());
-        let mut held_runs = Vec::new();
-        for entry in entries {
-            if let Ok(record) = store.load_record(entry.location) {
-                held_runs.extend(entry.intact_leaves.as_deref().unwrap_or(&record.leaves));
-                records.push((record, entry.intact_leaves.clone()));
-            }
-        }
+        let records = Vec::from_iter(entries.iter().filter_map(|entry| {
+            let record = store.load_record(entry.location).ok()?;
+            Some(ViewedRecord::new(record, entry.intact_leaves.clone()))
+        }));
         Self {
+            layout: &store.layout,
             payload: &store.payload,
             segment,
             is_damaged: records.len() < entries.len(),
             records,
-            held_leaves: held_runs.into_iter().collect(),
+            held_leaves: OnceCell::new(),
         }
     }
 
     pub fn of_record(
+        layout: &'a RequestLayout,
         payload: &'a Payload,
         segment: &'a SegmentRecord,
         record: Arc<Record>,
     ) -> Self {
         Self {
+            layout,
             payload,
             segment,
-            held_leaves: record.leaves.clone(),
-            records: vec![(record, None)],
+            records: vec![ViewedRecord::new(record, None)],
+            held_leaves: OnceCell::new(),
             is_damaged: false,
         }
     }
 
-    /// Copies the edge bytes among `offsets` to `buffer`, and lists the rest.
-    fn copy_edges(&self, offsets: &RangeSet, buffer: &mut [u8]) -> Vec<PayloadRead> {
-        let mut reads = Vec::new();
-        let mut run_position = 0;
-        for run in offsets {
-            for (record, _) in &self.records {
-                let first = record
-                    .pieces
-                    .partition_point(|piece| piece.offsets.end <= run.start);
-                let pieces = record.pieces[first..].iter();
-                for piece in pieces.take_while(|piece| piece.offsets.start < run.end) {
-                    let common = intersect_ranges(&piece.offsets, &run);
-                    let skipped = common.start - piece.offsets.start;
-                    let position = run_position + (common.start - run.start) as usize;
-                    let length = (common.end - common.start) as usize;
-                    match piece.storage {
-                        Storage::Edge { position: start } => buffer[position..][..length]
-                            .copy_from_slice(
-                                &record.edge_bytes[start + skipped as usize..][..length],
-                            ),
-                        Storage::Payload { packed_offset } => reads.push(PayloadRead {
-                            packed_offset: packed_offset + skipped,
-                            position,
-                            length,
-                        }),
-                    }
-                }
-            }
-            run_position += (run.end - run.start) as usize;
-        }
-        reads
+    pub fn get_held_leaves(&self) -> &RangeSet {
+        self.held_leaves.get_or_init(|| {
+            let records = self.records.iter();
+            records.flat_map(ViewedRecord::get_held_leaves).collect()
+        })
     }
 
-    /// Performs `reads`, which are sorted and close to each other, with one system call.
-    fn read_batch(&self, reads: &[PayloadRead], buffer: &mut [u8]) -> io::Result<()> {
+    /// Fills `output` with the bytes of `reads`, whose packed offsets are close to each other, with one
+    /// system call.
+    fn read_batch(&self, reads: &[RunRead], mut output: &mut [u8]) -> io::Result<()> {
         let (payload, file) = (self.payload, self.segment.file);
-        let first = &reads[0];
-        let end = reads.iter().map(PayloadRead::get_packed_end).max();
-        let length = (end.unwrap_or_default() - first.packed_offset) as usize;
-        let is_contiguous = reads.windows(2).all(|pair| {
-            pair[0].get_packed_end() == pair[1].packed_offset
-                && pair[0].position + pair[0].length == pair[1].position
-        });
-        if is_contiguous {
-            return payload.read(
-                file,
-                first.packed_offset,
-                &mut buffer[first.position..][..length],
-            );
+        let start = reads[0].packed_offsets.start;
+        let length = (reads[reads.len() - 1].packed_offsets.end - start) as usize;
+        let packed_lengths = reads.iter().map(|read| count_offsets(&read.packed_offsets));
+        if length == output.len() && length == packed_lengths.sum::<usize>() {
+            return payload.read(file, start, output);
         }
-        let mut bytes = vec![0; length];
-        payload.read(file, first.packed_offset, &mut bytes)?;
+        let mut packed_bytes = vec![0; length];
+        if length > 0 {
+            payload.read(file, start, &mut packed_bytes)?;
+        }
+        let extents = SegmentExtents::new(self.layout, self.segment);
         for read in reads {
-            let source = &bytes[(read.packed_offset - first.packed_offset) as usize..];
-            buffer[read.position..][..read.length].copy_from_slice(&source[..read.length]);
+            let mut requested = &packed_bytes[(read.packed_offsets.start - start) as usize..];
+            let mut offset = read.offsets.start;
+            while offset < read.offsets.end {
+                let (record, end) = self.find_record(offset).ok_or(io::ErrorKind::NotFound)?;
+                let run = offset..end.min(read.offsets.end);
+                let target;
+                (target, output) = output.split_at_mut(count_offsets(&run));
+                let mut edges = record.get_edge_bytes(extents, offset);
+                offset = run.end;
+                merge_bytes(extents.selected, run, [&mut requested, &mut edges], target);
+            }
         }
         Ok(())
     }
+
+    /// Returns a record that holds the file offset `offset`, and the end offset of that run of leaves.
+    fn find_record(&self, offset: u64) -> Option<(&Record, u64)> {
+        let leaf = offset / LEAF_BYTES;
+        self.records.iter().find_map(|viewed| {
+            let runs = viewed.get_held_leaves().ranges();
+            let run = runs.get(runs.partition_point(|run| run.end <= leaf))?;
+            (run.start <= leaf).then_some((&*viewed.record, run.end * LEAF_BYTES))
+        })
+    }
+}
+
+fn count_offsets(offsets: &Range<u64>) -> usize {
+    (offsets.end - offsets.start) as usize
 }
 
 impl TreeSource for View<'_> {
@@ -152,32 +162,41 @@ impl TreeSource for View<'_> {
     fn get_stored_hash(&mut self, node: Node) -> io::Result<Option<Hash>> {
         // A hash within a damaged group may be the damage.
         let group = Node::covering(node.get_leaves().start, GROUP_LEVEL).get_leaves();
-        let mut records = self.records.iter().filter(|(_, intact_leaves)| {
+        let mut records = self.records.iter_mut().filter(|viewed| {
             node.level >= GROUP_LEVEL
-                || intact_leaves
-                    .as_ref()
-                    .is_none_or(|leaves| leaves.overlaps(&group))
+                || (viewed.intact_leaves.as_ref()).is_none_or(|leaves| leaves.overlaps(&group))
         });
-        Ok(records.find_map(|(record, _)| record.hashes.get_hash(node)))
+        Ok(records
+            .find_map(|viewed| (viewed.record.hashes).find_hash(node, &mut viewed.hash_position)))
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {
         let start = output.len();
         output.resize(start + offsets.count() as usize, 0);
-        let buffer = &mut output[start..];
-        let mut reads = self.copy_edges(offsets, buffer);
-        reads.sort_by_key(|read| read.packed_offset);
+        let pack = self.layout.create_packer(self.segment.file);
+        let reads = Vec::from_iter(offsets.iter().map(|offsets| RunRead {
+            packed_offsets: pack(offsets.start)..pack(offsets.end),
+            offsets,
+        }));
         // A partial output may lack the bytes of a gap.
         let max_gap_bytes = match self.payload {
             Payload::Partial(_) => 0,
             _ => MAX_READ_GAP_BYTES,
         };
-        reads
-            .chunk_by(|left, right| right.packed_offset <= left.get_packed_end() + max_gap_bytes)
-            .try_for_each(|batch| self.read_batch(batch, buffer))
+        let is_close = |left: &RunRead, right: &RunRead| {
+            right.packed_offsets.start <= left.packed_offsets.end + max_gap_bytes
+        };
+        let mut remaining = &mut output[start..];
+        for batch in reads.chunk_by(is_close) {
+            let length = batch.iter().map(|read| count_offsets(&read.offsets)).sum();
+            let target;
+            (target, remaining) = remaining.split_at_mut(length);
+            self.read_batch(batch, target)?;
+        }
+        Ok(())
     }
 
     fn retain_held_leaves(&self, leaves: RangeSet) -> RangeSet {
-        leaves.intersect(&self.held_leaves)
+        leaves.intersect(self.get_held_leaves())
     }
 }

@@ -5,11 +5,11 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 
 use rustix::fs::FallocateFlags;
 
 use super::huge_pages::HugePages;
-use crate::files::write_slices_at;
 
 /// A smaller file is written before the hints pay off.
 const MIN_PREPARED_BYTES: u64 = 128 << 20;
@@ -40,17 +40,11 @@ pub(super) fn prepare_file(file: &File, length: u64) -> Option<HugePages> {
     None
 }
 
-/// Writes `slices` from `offset` on. If they are large, the disk starts on them before the next
-/// fsync.
-pub(super) fn write_and_start_writeback(
-    file: &File,
-    offset: u64,
-    slices: &[&[u8]],
-) -> io::Result<()> {
-    write_slices_at(file, offset, slices)?;
-    let byte_count: usize = slices.iter().map(|slice| slice.len()).sum();
-    if byte_count >= MIN_WRITEBACK_BYTES {
-        start_writeback(file, offset..offset + byte_count as u64);
+/// Writes `data` at `offset`. If it is large, the disk starts on it before the next fsync.
+pub(super) fn write_and_start_writeback(file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
+    file.write_all_at(data, offset)?;
+    if data.len() >= MIN_WRITEBACK_BYTES {
+        start_writeback(file, offset..offset + data.len() as u64);
     }
     Ok(())
 }
