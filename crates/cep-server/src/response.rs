@@ -20,18 +20,22 @@ impl Response {
 
 impl FromIterator<(BlockOutcome, Vec<u8>)> for Response {
     fn from_iter<I: IntoIterator<Item = (BlockOutcome, Vec<u8>)>>(blocks: I) -> Self {
-        let mut response = Self::default();
-        for (outcome, payload) in blocks {
-            response.headers.push(BlockHeader {
-                outcome,
-                payload_bytes: payload.len() as u32,
-            });
-            if response.payload.is_empty() {
-                response.payload = payload;
-            } else {
-                response.payload.extend_from_slice(&payload);
-            }
-        }
-        response
+        let (headers, mut payloads): (_, Vec<_>) = blocks
+            .into_iter()
+            .map(|(outcome, payload)| {
+                let payload_bytes = payload.len() as u32;
+                let header = BlockHeader {
+                    outcome,
+                    payload_bytes,
+                };
+                (header, payload)
+            })
+            .unzip();
+        payloads.retain(|payload| !payload.is_empty());
+        let payload = match &mut payloads[..] {
+            [payload] => std::mem::take(payload),
+            payloads => payloads.concat(),
+        };
+        Self { headers, payload }
     }
 }

@@ -116,7 +116,11 @@ impl DiskSource {
     }
 
     async fn read_blocks(&self, pull: &Arc<Pull>, queue: &SendQueue) -> Vec<BlockResult> {
-        let mut cached = self.read_cached_blocks(pull).await.into_iter();
+        let cached = self.read_cached_blocks(pull).await;
+        if cached.iter().flatten().count() == pull.blocks.len() {
+            return cached.into_iter().flatten().collect();
+        }
+        let mut cached = cached.into_iter();
         let reads = (0..pull.blocks.len()).map(|index| {
             let cached = cached.next().flatten();
             async move {
@@ -178,13 +182,14 @@ impl DiskSource {
         let batch = async move {
             let _slot = lane.acquire_slots(1).await;
             let read_block = move |block: &BlockRequest, version| {
-                let path = store.get_block_path(version, block).ok();
-                let path = path.filter(|path| {
-                    !calls.is_stalled(path) && store.get_file_absence(path).is_none()
-                })?;
+                let location = store.locate_block(version, block).ok()?;
+                let path = Arc::from(location.path());
+                if calls.is_stalled(&path) || store.get_file_absence(&path).is_some() {
+                    return None;
+                }
                 let (call, mut payload) = (calls.register_call(&lane, &path, None), Vec::new());
                 let outcome = call.observe_reads(|| {
-                    store.try_read_block(version, block, ReadMode::Cached, &mut payload)
+                    store.try_read_located_block(location, block, ReadMode::Batched, &mut payload)
                 });
                 Some((outcome.ok()?, payload))
             };

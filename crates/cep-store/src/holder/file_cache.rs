@@ -27,7 +27,8 @@ impl FileCache {
     /// Returns the cached file, or opens it. A blocked `open` delays no other file.
     pub(super) fn open(&self, path: &Path, mode: ReadMode) -> io::Result<Arc<OpenFile>> {
         let may_block = mode != ReadMode::Nonblocking;
-        if let Some(file) = self.files.lock().get(path.as_os_str())
+        let mut files = self.files.lock();
+        if let Some(file) = files.get(path.as_os_str())
             && (may_block || file.supports_nonblocking_reads())
         {
             return Ok(file.clone());
@@ -35,10 +36,20 @@ impl FileCache {
         if !may_block {
             return Err(ErrorKind::WouldBlock.into());
         }
-        let (key, file) = (path.into(), Arc::new(OpenFile::open(path)?));
-        let evicted = self.files.lock().push(key, file.clone());
-        drop(evicted);
+        let is_full = files.len() == files.cap().get();
+        drop(files);
+        let file = Arc::new(OpenFile::open(path)?);
+        if mode != ReadMode::Batched || !is_full {
+            self.insert(file.clone());
+        }
         Ok(file)
+    }
+
+    /// Keeps `file` open.
+    pub(super) fn insert(&self, file: Arc<OpenFile>) {
+        let key = OsString::from(file.path().as_os_str());
+        let evicted = self.files.lock().push(key, file);
+        drop(evicted);
     }
 
     /// Closes the file, so that the next use finds what is at `path` then.

@@ -69,7 +69,7 @@ pub use scan::{PublicationSource, Scan};
 pub use scrub::SkippedCopies;
 pub use source_file::FileAbsences;
 pub use stage::StagedPublication;
-pub use store::HolderStore;
+pub use store::{BlockLocation, HolderStore};
 pub use uncached_block::{BlockFile, CacheMiss, UncachedBlock};
 pub use writer::{HolderWriter, UncheckedParts};
 

@@ -2,18 +2,18 @@
 
 use std::cell::RefCell;
 use std::fs::File;
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use rustix::fs::Advice;
-use rustix::io::{Errno, ReadWriteFlags};
+use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
 
 /// The number of `cachestat` on all architectures but Alpha and MIPS. It exists since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
@@ -30,6 +30,9 @@ pub enum ReadMode {
     Nonblocking,
     /// Anything but published bytes that are known to be outside the page cache.
     Cached,
+    /// Like [`Self::Cached`], for one of the many blocks of a pull. A download of many small files
+    /// reads none twice, so they do not evict other open files.
+    Batched,
     Blocking,
 }
 
@@ -71,6 +74,13 @@ pub(super) fn is_disk_error(error: &io::Error) -> bool {
 /// A source of positioned reads.
 pub(super) trait ReadAt {
     fn fill_buffer(&self, buffer: &mut [u8], position: u64) -> io::Result<()>;
+
+    /// Appends the bytes at `positions` to `output`.
+    fn append_bytes(&self, positions: Range<u64>, output: &mut Vec<u8>) -> io::Result<()> {
+        let start = output.len();
+        output.resize(start + (positions.end - positions.start) as usize, 0);
+        self.fill_buffer(&mut output[start..], positions.start)
+    }
 }
 
 impl ReadAt for File {
@@ -97,18 +107,35 @@ pub struct OpenFile {
     pub(super) is_replaced: AtomicBool,
 }
 
+/// Opens `path`, and returns whether it is known to have contained no symbolic link.
+fn open_and_check_path(path: &Path) -> io::Result<(File, bool)> {
+    let (flags, resolve_flags) = (OFlags::RDONLY | OFlags::CLOEXEC, ResolveFlags::NO_SYMLINKS);
+    let open = || rustix::fs::openat2(CWD, path, flags, Mode::empty(), resolve_flags);
+    match rustix::io::retry_on_intr(open) {
+        Ok(file) => Ok((file.into(), true)),
+        // `openat2` exists since Linux 5.6, and some sandboxes refuse it.
+        Err(Errno::LOOP | Errno::NOSYS | Errno::PERM) => {
+            let file = File::open(path)?;
+            let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
+            Ok((file, target.is_ok_and(|target| target == path)))
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
 impl OpenFile {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        let metadata = file.metadata()?;
+        let (file, has_canonical_path) = open_and_check_path(path)?;
+        let status = rustix::fs::fstat(&file)?;
+        // tmpfs has no block device.
+        let is_in_memory = rustix::fs::major(status.st_dev) == 0
+            && rustix::fs::fstatfs(&file).is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC);
         Ok(Self {
             path: path.into(),
-            device: metadata.dev(),
-            inode: metadata.ino(),
-            has_canonical_path: std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))
-                .is_ok_and(|target| target == path),
-            is_in_memory: rustix::fs::fstatfs(&file)
-                .is_ok_and(|status| status.f_type == libc::TMPFS_MAGIC),
+            device: status.st_dev,
+            inode: status.st_ino,
+            has_canonical_path,
+            is_in_memory,
             has_cachestat: AtomicBool::new(true),
             has_nowait: AtomicBool::new(true),
             is_replaced: AtomicBool::new(false),
@@ -198,22 +225,53 @@ impl OpenFile {
         Some(counts[0])
     }
 
-    /// Returns whether `buffer` was filled without waiting, or none if the file system cannot tell.
-    fn read_without_waiting(&self, buffer: &mut [u8], position: u64) -> Option<bool> {
+    /// Appends the bytes at `positions` to `output`, unless that would wait for the disk. Returns whether
+    /// it has, or none if the file system cannot tell. Zeroing `output` first would add half to the cost.
+    #[expect(
+        unsafe_code,
+        reason = "no safe binding of preadv2 takes uninitialized memory"
+    )]
+    fn append_without_waiting(&self, positions: Range<u64>, output: &mut Vec<u8>) -> Option<bool> {
         if !self.has_nowait.load(Ordering::Relaxed) {
             return None;
         }
-        let length = buffer.len();
-        let buffers = &mut [IoSliceMut::new(buffer)];
-        let result = rustix::io::preadv2(&self.file, buffers, position, ReadWriteFlags::NOWAIT);
+        let length = (positions.end - positions.start) as usize;
+        output.reserve(length);
+        let buffer = libc::iovec {
+            iov_base: output.spare_capacity_mut().as_mut_ptr().cast(),
+            iov_len: length,
+        };
+        let flags = if self.is_in_memory {
+            0
+        } else {
+            libc::RWF_NOWAIT
+        };
+        let (low, high) = (positions.start as usize, (positions.start >> 32) as usize);
+        let descriptor = self.file.as_raw_fd() as usize;
+        // SAFETY: `buffer` lies within the capacity of `output`. Older C libraries have no wrapper.
+        let result = unsafe {
+            libc::syscall(
+                libc::SYS_preadv2,
+                descriptor,
+                &buffer,
+                1_usize,
+                low,
+                high,
+                flags,
+            )
+        };
+        let error = (result < 0).then(|| Errno::from_io_error(&io::Error::last_os_error()));
         restart_call_clock();
-        match result {
-            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => {
-                self.has_nowait.store(false, Ordering::Relaxed);
-                None
-            }
-            result => Some(result == Ok(length)),
+        if let Some(Some(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL)) = error {
+            self.has_nowait.store(false, Ordering::Relaxed);
+            return None;
         }
+        let is_complete = usize::try_from(result) == Ok(length);
+        if is_complete {
+            // SAFETY: the kernel has written that many bytes.
+            unsafe { output.set_len(output.len() + length) };
+        }
+        Some(is_complete)
     }
 }
 
@@ -225,17 +283,27 @@ pub(super) struct ModalReader<'a> {
 
 impl ReadAt for ModalReader<'_> {
     fn fill_buffer(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
-        let Self { file, mode } = *self;
-        let positions = position..position + buffer.len() as u64;
-        if file.is_in_memory || mode == ReadMode::Blocking {
-            return file.file.fill_buffer(buffer, position);
+        if self.file.is_in_memory || self.mode == ReadMode::Blocking {
+            return self.file.file.fill_buffer(buffer, position);
         }
-        if file.is_cached(positions) == Some(false) {
+        let mut bytes = Vec::new();
+        self.append_bytes(position..position + buffer.len() as u64, &mut bytes)?;
+        buffer.copy_from_slice(&bytes);
+        Ok(())
+    }
+
+    fn append_bytes(&self, positions: Range<u64>, output: &mut Vec<u8>) -> io::Result<()> {
+        let Self { file, mode } = *self;
+        if mode == ReadMode::Blocking {
+            return file.file.append_bytes(positions, output);
+        }
+        if !file.is_in_memory && file.is_cached(positions.clone()) == Some(false) {
             return Err(ErrorKind::WouldBlock.into());
         }
-        match file.read_without_waiting(buffer, position) {
+        match file.append_without_waiting(positions.clone(), output) {
             Some(true) => Ok(()),
-            None if mode == ReadMode::Cached => file.file.fill_buffer(buffer, position),
+            _ if file.is_in_memory => file.file.append_bytes(positions, output),
+            None if mode != ReadMode::Nonblocking => file.file.append_bytes(positions, output),
             _ => Err(ErrorKind::WouldBlock.into()),
         }
     }

@@ -155,7 +155,18 @@ impl HeldSegment {
         let Ok(block) = Block::new(tree, &request.leaves, &request.anchors, served) else {
             return Ok(BlockOutcome::absent(Absence::NotHeld));
         };
-        let data_file = files.open(&self.bound.source.path, mode)?;
+        let is_whole = block.offsets().count() == self.bound.extent.byte_count();
+        let is_single_use = mode == ReadMode::Batched && is_whole;
+        let mode = match mode {
+            ReadMode::Batched => ReadMode::Cached,
+            mode => mode,
+        };
+        let data_mode = if is_single_use {
+            ReadMode::Batched
+        } else {
+            mode
+        };
+        let data_file = files.open(&self.bound.source.path, data_mode)?;
         let tree = self.get_tree();
         let unsaved_hashes = self.unsaved_hashes.lock().clone();
         let trees_file = (!tree.get_levels().is_empty() && unsaved_hashes.is_none())
@@ -203,6 +214,14 @@ impl HeldSegment {
             } else {
                 block.encode(&mut source, payload)
             };
+        // The read that waits for the disk needs the file again.
+        if is_single_use
+            && result
+                .as_ref()
+                .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        {
+            files.insert(data_file.clone());
+        }
         if has_disk_error.get() {
             files.close(&self.bound.source.path);
             self.add_untested_groups(&served.iter().map(get_covering_groups).collect());
@@ -221,6 +240,9 @@ impl HeldSegment {
 
     /// Returns which of `leaves` this copy serves. Does no I/O.
     pub(super) fn select_intact_leaves(&self, leaves: &RangeSet) -> BlockOutcome {
+        if self.bound.get_absent_groups().is_empty() && self.is_intact() {
+            return BlockOutcome::Complete;
+        }
         if self.health.lock().is_source_missing {
             // `NotHeld` covers the whole segment, of which the node may have other fragments.
             return BlockOutcome::absent(match self.bound.fragment {

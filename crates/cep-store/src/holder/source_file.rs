@@ -115,16 +115,13 @@ impl<'a> SourceReader<'a> {
             (runs, remaining) = remaining.split_at(count_close_runs(remaining));
             let span = runs[0].start..runs[runs.len() - 1].end;
             let positions = self.source.get_positions(span);
-            let (position, length) = (positions.start, (positions.end - positions.start) as usize);
-            if runs.iter().map(|run| run.end - run.start).sum::<u64>() == length as u64 {
-                let start = output.len();
-                output.resize(start + length, 0);
-                self.file.fill_buffer(&mut output[start..], position)?;
+            let position = positions.start;
+            if runs.iter().map(|run| run.end - run.start).sum::<u64>() == positions.end - position {
+                self.file.append_bytes(positions, output)?;
                 continue;
             }
-            self.buffer.resize(self.buffer.len().max(length), 0);
-            self.file
-                .fill_buffer(&mut self.buffer[..length], position)?;
+            self.buffer.clear();
+            self.file.append_bytes(positions, &mut self.buffer)?;
             for run in runs {
                 let run = self.source.get_positions(run.clone());
                 let indexes = (run.start - position) as usize..(run.end - position) as usize;

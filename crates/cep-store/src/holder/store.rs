@@ -36,6 +36,19 @@ use crate::directory_lock::DirectoryLock;
 use crate::filesystem::DurabilityCache;
 use crate::io_error::IoContext;
 
+/// The copy from which a block is read.
+pub struct BlockLocation {
+    version: VersionId,
+    copy: Arc<HeldSegment>,
+}
+
+impl BlockLocation {
+    /// The path of the published file.
+    pub fn path(&self) -> &Path {
+        &self.copy.bound.source.path
+    }
+}
+
 /// The sealed data of one node.
 pub struct HolderStore {
     pub(super) directory: NodeDirectory,
@@ -331,8 +344,7 @@ impl HolderStore {
         version: VersionId,
         block: &BlockRequest,
     ) -> Result<Arc<Path>, Absence> {
-        let copy = self.find_best_copy(version, block)?;
-        Ok(copy.bound.source.path.as_path().into())
+        Ok(self.locate_block(version, block)?.path().into())
     }
 
     /// Returns the files besides [`Self::get_block_path`] from which `block` is read, each with its
@@ -374,10 +386,30 @@ impl HolderStore {
         mode: ReadMode,
         payload: &mut Vec<u8>,
     ) -> Result<BlockOutcome, CacheMiss> {
-        let copy = match self.find_best_copy(version, block) {
-            Ok(copy) => copy,
-            Err(reason) => return Ok(BlockOutcome::absent(reason)),
-        };
+        match self.locate_block(version, block) {
+            Ok(location) => self.try_read_located_block(location, block, mode, payload),
+            Err(reason) => Ok(BlockOutcome::absent(reason)),
+        }
+    }
+
+    /// Returns the copy from which `block` is read. Does no I/O.
+    pub fn locate_block(
+        &self,
+        version: VersionId,
+        block: &BlockRequest,
+    ) -> Result<BlockLocation, Absence> {
+        let copy = self.find_best_copy(version, block)?;
+        Ok(BlockLocation { version, copy })
+    }
+
+    /// Like [`Self::try_read_block`], for the `location` of `block`.
+    pub fn try_read_located_block(
+        &self,
+        BlockLocation { version, copy }: BlockLocation,
+        block: &BlockRequest,
+        mode: ReadMode,
+        payload: &mut Vec<u8>,
+    ) -> Result<BlockOutcome, CacheMiss> {
         if self.split_block(version, block, &copy).is_some() {
             return match mode {
                 ReadMode::Blocking => Ok(self.read_block(version, block, payload)),
@@ -391,7 +423,7 @@ impl HolderStore {
                 if error.kind() != ErrorKind::WouldBlock {
                     self.record_untested_groups(version, block);
                 }
-                if mode == ReadMode::Cached
+                if mode != ReadMode::Blocking
                     && error.kind() == ErrorKind::WouldBlock
                     && let Ok(uncached) = UncachedBlock::locate(version, copy, &self.files, block)
                 {

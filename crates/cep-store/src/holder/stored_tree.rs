@@ -35,7 +35,7 @@ pub(super) struct StoredTree {
 #[derive(Default)]
 pub(super) struct HashPage {
     offset: Option<u64>,
-    hashes: Vec<Hash>,
+    bytes: Vec<u8>,
 }
 
 struct HashArray {
@@ -108,12 +108,11 @@ impl StoredTree {
         if page.offset != Some(start) {
             let length = HASH_PAGE_BYTES.min(self.offsets.end - start);
             page.offset = None;
-            page.hashes
-                .resize((length / HASH_BYTES) as usize, Hash::default());
-            file.fill_buffer(page.hashes.as_flattened_mut(), start)?;
+            page.bytes.clear();
+            file.append_bytes(start..start + length, &mut page.bytes)?;
             page.offset = Some(start);
         }
-        Ok(page.hashes[((offset - start) / HASH_BYTES) as usize])
+        Ok(page.bytes.as_chunks().0[((offset - start) / HASH_BYTES) as usize])
     }
 
     /// Reads the rows of the stored levels of `extent` from the file at `path`. Hashes that are
