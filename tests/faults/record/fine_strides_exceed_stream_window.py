@@ -2,7 +2,7 @@
 
 Trigger: plain use. Every second int16 (`--range 0:2:4:COUNT`) is streamed with --window=16MiB.
 Expected: the window bounds the memory (S3), so the process stays below 160 MiB.
-Failure: it reaches several hundred MiB. `split_pieces` stores 64 bytes per run of each block that is being stored.
+Failure: it reaches several hundred MiB. The store lists each run of each block that is being stored.
 CONTROL=1 streams the same span contiguously.
 """
 

@@ -39,6 +39,9 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 /// The memory of a chunk without blocks.
 const CHUNK_OVERHEAD_BYTES: u64 = 512;
+/// Evicted memory returns to the kernel in steps of this size, or of a quarter of the capacity if that
+/// is more. Otherwise each thread that loads chunks could keep a whole capacity of free memory.
+const MIN_RELEASED_BYTES: u64 = 16 << 20;
 const MAX_SEGMENT_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
 /// The number of chunks whose last load is remembered: twice those of the largest default size.
 const MAX_LOAD_TIME_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 17).unwrap();
@@ -81,6 +84,8 @@ struct Memory {
     chunks: LruCache<Chunk, (Arc<LoadedChunk>, u64)>,
     used_bytes: u64,
     capacity_bytes: u64,
+    /// Since the last release of free pages.
+    evicted_bytes: u64,
 }
 
 impl Memory {
@@ -98,9 +103,22 @@ impl Memory {
                     self.chunks.promote(&key);
                     used_chunk_count += 1;
                 }
-                _ => self.used_bytes -= self.chunks.pop_lru().map_or(0, |(_, (_, size))| size),
+                _ => {
+                    let size = self.chunks.pop_lru().map_or(0, |(_, (_, size))| size);
+                    self.used_bytes -= size;
+                    self.evicted_bytes += size;
+                }
             }
         }
+    }
+
+    /// Returns whether the free pages are to be released now.
+    fn take_release(&mut self) -> bool {
+        let is_due = self.evicted_bytes >= MIN_RELEASED_BYTES.max(self.capacity_bytes / 4);
+        if is_due {
+            self.evicted_bytes = 0;
+        }
+        is_due
     }
 }
 
@@ -154,6 +172,7 @@ impl Cache {
                 chunks: LruCache::unbounded(),
                 used_bytes: 0,
                 capacity_bytes: memory_bytes,
+                evicted_bytes: 0,
             }),
             load_times: Mutex::new(LruCache::new(MAX_LOAD_TIME_COUNT)),
             disk: CacheDisk::new(disk::READ_TIMEOUT),
@@ -344,6 +363,9 @@ impl Cache {
     fn insert_blocks(&self, chunk: &Chunk, loaded: &LoadedChunk, blocks: Vec<Arc<CachedBlock>>) {
         let byte_count = blocks.iter().map(|block| block.count_bytes()).sum();
         self.memory.lock().add_bytes(chunk, byte_count);
+        if self.memory.lock().take_release() {
+            tokio::task::spawn_blocking(cep_store::pages::release_free_pages);
+        }
         let leaves: RangeSet = blocks.iter().flat_map(|block| &block.leaves).collect();
         let mut state = loaded.state.lock();
         state.held_leaves = state.held_leaves.union(&leaves);
@@ -443,6 +465,7 @@ mod tests {
             chunks: LruCache::unbounded(),
             used_bytes: 0,
             capacity_bytes: 1000,
+            evicted_bytes: 0,
         };
         let mut insert = |segment, byte_count| {
             let chunk = Chunk {

@@ -99,6 +99,35 @@ fn any_subset_verifies_with_only_hashes_that_the_receiver_knows() {
 }
 
 #[test]
+fn strided_block_of_several_windows_verifies_and_reads_each_byte_once() {
+    let segment = Segment::new((0..1 << 20).into());
+    let (tree, root) = (Tree::new(&segment.extent), segment.get_root());
+    for (length, stride) in [
+        (1, 2),
+        (3, 11),
+        (23, 56),
+        (5, 700),
+        (900, 1100),
+        (1500, 1501),
+    ] {
+        let starts = (7..4096 - length).step_by(stride);
+        let served: RangeSet = starts.map(|start| start..start + length).collect();
+        let block = Block::new(tree, &served, &Anchors::root(), &served).unwrap();
+        let (mut holder, mut payload) = (Holder::new(&segment, &segment), Vec::new());
+
+        let Ok(()) = block.encode(&mut holder, &mut payload);
+
+        let verified = block.verify(&root, &payload, |_| None).unwrap();
+        assert_eq!(verified.data, get_bytes(block.offsets()));
+        let groups = served
+            .iter()
+            .map(|run| run.start / 64..run.end.div_ceil(64));
+        let group_count = RangeSet::from_iter(groups).count();
+        assert_eq!(holder.read_byte_count, group_count * GROUP_BYTES);
+    }
+}
+
+#[test]
 fn remainder_of_a_segment_needs_no_proof_bytes() {
     for_each_segment(|random, _, tree, leaves| {
         let verified = choose_subset(random, &leaves);

@@ -80,6 +80,29 @@ fn cancelled_check_installs_nothing_and_keeps_all_bytes() {
     assert_eq!(complete(&store, &version), (200_000, 0));
 }
 
+#[test]
+fn tree_with_another_entry_is_not_delivered() {
+    let files = ["a/b/c", "a/d", "e"].map(|name| (name, vec![(0..1000).into()]));
+    let version = Version::generate(1, &files);
+    for script in [
+        "touch $0/a/b/extra",
+        "mkdir $0/extra",
+        "mv $0/a/d $0/a/extra",
+        "mv $0/a/b $0/../b && ln -s ../../b $0/a/b",
+        "mv $0/e $0/../e && ln -s ../e $0/e",
+        "echo >> $0/e",
+    ] {
+        let strip_prefix = String::new();
+        let output = Output::new(OutputForm::Tree { strip_prefix });
+        let store = output.open(&version.select(None));
+        pull_missing(&store, &version);
+        run_shell(script, &output.get_state_path("payload"));
+
+        assert!(store.finish().is_err(), "{script}");
+        assert!(!output.path.exists());
+    }
+}
+
 /// Exceeds the size from which a file has a write monitor.
 const LARGE_FILE_BYTES: u64 = 9 << 20;
 

@@ -3,7 +3,12 @@
 use std::fs;
 
 use cep_layout::RangeSet;
-use cep_store::worker::{OutputForm, OutputLock, StoreError, WorkerStore, verify_output};
+use cep_messages::pull::BlockRequest;
+use cep_proof::Anchors;
+use cep_store::ReceivedBlock;
+use cep_store::worker::{
+    OutputForm, OutputLock, StoreError, WorkerStore, WriteError, verify_output,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -237,4 +242,36 @@ fn tree_starts_again_after_a_purge_that_leaves_only_directories() {
     complete(&output.open(&layout), &version);
 
     assert_tree_is_complete(&version, &output);
+}
+
+#[test]
+fn blocks_before_a_corrupt_one_of_the_same_response_are_resumed() {
+    let files = ["a", "b", "c", "d"].map(|name| (name, vec![(0..1000).into()]));
+    let (version, output) = (
+        Version::generate(1, &files),
+        Output::new(OutputForm::Packed),
+    );
+    let store = output.open(&version.select(None));
+    let requests = [0, 1, 2, 3].map(|segment| BlockRequest {
+        segment,
+        leaves: (0..4).into(),
+        anchors: Anchors::root(),
+    });
+    let contents = [0, 1, 3, 3].map(|file| version.get_content(file));
+    let blocks = requests
+        .iter()
+        .zip(contents)
+        .map(|(request, payload)| ReceivedBlock {
+            request,
+            served: &request.leaves,
+            payload,
+        });
+
+    let written = store.write_blocks(&Vec::from_iter(blocks));
+
+    assert!(matches!(written.error, Some(WriteError::Proof(_))));
+    assert_eq!((written.block_count, written.requested_bytes), (2, 2000));
+    drop(store);
+    let store = output.open(&version.select(None));
+    assert_eq!(complete(&store, &version), (2000, 2000));
 }
