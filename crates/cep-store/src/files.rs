@@ -11,6 +11,8 @@ use std::os::fd::IntoRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use crate::filesystem::is_local_filesystem;
+
 /// The threads of [`run_in_parallel`]. They wait for a disk or a server, not for a core.
 const IO_THREAD_COUNT: usize = 16;
 /// The first version of Linux whose `syncfs` reports failed writeback.
@@ -74,15 +76,11 @@ pub(crate) fn evict_clean_pages(file: &File) -> io::Result<()> {
 /// server, and only some file systems report their errors through it.
 pub fn sync_filesystem(directory: &File) -> io::Result<bool> {
     rustix::fs::syncfs(directory)?;
-    let is_known_type = matches!(
-        rustix::fs::fstatfs(directory).map_or(0, |status| status.f_type),
-        libc::EXT4_SUPER_MAGIC
-            | libc::XFS_SUPER_MAGIC
-            | libc::BTRFS_SUPER_MAGIC
-            | libc::TMPFS_MAGIC
-    );
     let system = rustix::system::uname();
-    Ok(is_known_type && reports_syncfs_errors(&system.release().to_string_lossy()))
+    Ok(
+        is_local_filesystem(directory)
+            && reports_syncfs_errors(&system.release().to_string_lossy()),
+    )
 }
 
 fn reports_syncfs_errors(kernel_release: &str) -> bool {

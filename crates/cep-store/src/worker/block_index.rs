@@ -146,6 +146,12 @@ impl BlockIndex {
         std::mem::take(&mut self.lost_spans)
     }
 
+    /// Returns the entries that satisfy `predicate`, in ascending order of segment.
+    pub fn list_entries(&self, predicate: impl Fn(&Entry) -> bool) -> Vec<(SegmentId, Entry)> {
+        let entries = self.entries.iter().filter(|(_, entry)| predicate(entry));
+        entries.map(|(key, entry)| (key.0, entry.clone())).collect()
+    }
+
     /// Returns the entries whose bounds overlap `leaves`.
     pub fn find_entries(&self, segment: SegmentId, leaves: &RangeSet) -> Vec<Entry> {
         let Some(bounds) = leaves.bounds() else {

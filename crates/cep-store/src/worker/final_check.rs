@@ -2,15 +2,14 @@
 //!
 //! Each block is checked by its [`Evidence`]. If that fails, its Merkle tree finds the damaged groups.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::atomic::Ordering;
 
-use cep_layout::{RangeSet, SegmentRecord};
-use rustix::fs::Stat;
+use cep_layout::SegmentRecord;
 
 use super::WorkerStore;
 use super::block_index::Entry;
 use super::error::StoreError;
+use super::fingerprint::Baseline;
 use super::payload::Payload;
 use super::reverify::EntryDamage;
 use super::write_checksum::WriteChecksum;
@@ -39,15 +38,6 @@ pub(super) enum AcceptedEvidence {
     Any,
 }
 
-/// Returns a hash of the attributes that change when a file is written or replaced.
-pub(super) fn hash_attributes(status: &Stat) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    status.st_ino.hash(&mut hasher);
-    (status.st_mtime, status.st_mtime_nsec).hash(&mut hasher);
-    (status.st_ctime, status.st_ctime_nsec).hash(&mut hasher);
-    hasher.finish()
-}
-
 impl WorkerStore {
     /// Makes a running or later `finish` or `finish_partial` fail instead of hashing more blocks.
     /// Does no I/O.
@@ -66,7 +56,10 @@ impl WorkerStore {
             let fingerprint = self.payload.read_fingerprint()?;
             fingerprint.ok_or_else(|| StoreError::StateChanged { path: path.clone() })
         };
-        let mut fingerprint = read_fingerprint()?;
+        let mut baseline = match self.payload.start_timestamp_interval() {
+            Some(time) => Baseline::Time(time),
+            None => Baseline::Fingerprint(read_fingerprint()?),
+        };
         let mut accepted = match self.payload.has_only_own_writes() {
             true => AcceptedEvidence::Any,
             false => AcceptedEvidence::Checksum,
@@ -84,17 +77,21 @@ impl WorkerStore {
             )?;
             self.check_complete()?;
             check_output()?;
-            if std::mem::replace(&mut fingerprint, read_fingerprint()?) == fingerprint
+            let fingerprint = read_fingerprint()?;
+            if baseline.matches(fingerprint)
                 && (accepted != AcceptedEvidence::Any || self.payload.has_only_own_writes())
             {
                 break;
             }
-            accepted = AcceptedEvidence::Checksum;
+            (baseline, accepted) = (
+                Baseline::Fingerprint(fingerprint),
+                AcceptedEvidence::Checksum,
+            );
         }
         Ok(())
     }
 
-    /// Calls `handle_damage` for each held block of `segments` that is not intact in `payload`.
+    /// Calls `handle_damage` for each held block of the ascending `segments` that is not intact in `payload`.
     pub(super) fn find_damage<'a>(
         &self,
         payload: &Payload,
@@ -107,15 +104,18 @@ impl WorkerStore {
             false => self.check_active(),
         };
         check_running()?;
-        let all_leaves = RangeSet::from(0..u64::MAX);
-        let blocks = Vec::from_iter(segments.flat_map(|segment| {
-            let mut entries = self.index.lock().find_entries(segment.id, &all_leaves);
-            if accepted == AcceptedEvidence::Any {
-                entries.retain(|entry| !matches!(entry.evidence, Evidence::Monitor));
+        let is_unproven = |entry: &Entry| {
+            accepted != AcceptedEvidence::Any || !matches!(entry.evidence, Evidence::Monitor)
+        };
+        let mut entries = self.index.lock().list_entries(is_unproven);
+        entries.sort_by_key(|(segment, entry)| (*segment, entry.bounds.start));
+        let mut entries = entries.into_iter().peekable();
+        let mut blocks = Vec::with_capacity(entries.len());
+        for segment in segments {
+            while let Some((id, entry)) = entries.next_if(|(id, _)| *id <= segment.id) {
+                blocks.extend((id == segment.id).then_some((segment, entry)));
             }
-            entries.sort_by_key(|entry| entry.bounds.start);
-            entries.into_iter().map(move |entry| (segment, entry))
-        }));
+        }
         let steps = Vec::from_iter(blocks.chunks(STEP_BLOCK_COUNT));
         run_steps_in_parallel(&steps, |&blocks| {
             let mut buffer = Vec::new();

@@ -33,6 +33,7 @@ mod error;
 mod existing_output;
 mod extraction;
 mod final_check;
+mod fingerprint;
 mod finish;
 mod huge_pages;
 mod journal;

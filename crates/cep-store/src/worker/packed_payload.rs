@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use cep_layout::{RangeSet, intersect_ranges};
 
 use super::error::StoreError;
-use super::final_check::hash_attributes;
+use super::fingerprint::Fingerprint;
 use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
 use super::write_hints::{prepare_file, write_and_start_writeback};
@@ -96,12 +96,12 @@ impl PackedPayload {
     }
 
     /// Returns `None` if the file has a defect.
-    pub fn read_fingerprint(&self) -> Result<Option<u64>, StoreError> {
+    pub fn read_fingerprint(&self) -> Result<Option<Fingerprint>, StoreError> {
         let status = rustix::fs::fstat(&self.file).context("stat", &self.path)?;
         Ok(self
             .find_defect()?
             .is_none()
-            .then(|| hash_attributes(&status)))
+            .then(|| Fingerprint::of_file(&status)))
     }
 
     /// Describes a difference between the file's type or length and those of the output.

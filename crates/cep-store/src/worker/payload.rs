@@ -8,6 +8,7 @@ use std::sync::Arc;
 use cep_layout::FileId;
 
 use super::error::StoreError;
+use super::fingerprint::{Fingerprint, Timestamp};
 use super::memory_payload::{MemoryPayload, SharedBytes};
 use super::packed_payload::{PackedPayload, PartialPayload};
 use super::state::{OutputForm, StatePaths, StoredRequest, get_metadata, remove_path};
@@ -153,9 +154,18 @@ impl Payload {
         }
     }
 
+    /// Returns a time that separates earlier changes from later ones, if that is possible and cheaper
+    /// than a fingerprint.
+    pub fn start_timestamp_interval(&self) -> Option<Timestamp> {
+        match self {
+            Self::Tree(tree) => tree.start_timestamp_interval(),
+            _ => None,
+        }
+    }
+
     /// Returns a value that a write to any file changes, within the resolution of timestamps, or
     /// `None` unless this is a complete output without a defect.
-    pub fn read_fingerprint(&self) -> Result<Option<u64>, StoreError> {
+    pub fn read_fingerprint(&self) -> Result<Option<Fingerprint>, StoreError> {
         match self {
             Self::Memory(_) | Self::Window(_) | Self::Partial(_) => Ok(None),
             Self::Packed(packed) => packed.read_fingerprint(),

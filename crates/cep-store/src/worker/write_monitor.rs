@@ -15,6 +15,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use libc::{FAN_ATTRIB, FAN_CLOSE_WRITE, FAN_DELETE_SELF, FAN_MODIFY, FAN_MOVE_SELF};
 
+use crate::filesystem::is_local_filesystem;
+
 /// A smaller file is read back about as fast as Linux creates and destroys a monitor.
 pub(super) const MIN_MONITORED_BYTES: u64 = 8 << 20;
 const EVENT_MASK: u64 = FAN_MODIFY | FAN_CLOSE_WRITE | FAN_ATTRIB | FAN_MOVE_SELF | FAN_DELETE_SELF;
@@ -59,13 +61,7 @@ impl WriteMonitor {
     /// this kernel's knowledge, as on a file server or below an overlay.
     #[expect(unsafe_code, reason = "no safe binding has fanotify")]
     pub fn add_file(&self, file: &File) -> bool {
-        let is_local = matches!(
-            rustix::fs::fstatfs(file).map_or(0, |status| status.f_type),
-            libc::EXT4_SUPER_MAGIC
-                | libc::XFS_SUPER_MAGIC
-                | libc::BTRFS_SUPER_MAGIC
-                | libc::TMPFS_MAGIC
-        );
+        let is_local = is_local_filesystem(file);
         let (group, file, path) = (self.events.as_raw_fd(), file.as_raw_fd(), std::ptr::null());
         // SAFETY: with a null path, the call marks the open file.
         is_local

@@ -38,7 +38,8 @@ struct PendingBlocks {
 
 struct PendingBlock {
     segment: SegmentId,
-    record: Arc<Record>,
+    /// Set if it is to be cached.
+    record: Option<Arc<Record>>,
     /// Its location is relative to the first record.
     entry: Entry,
     spans: RangeSet,
@@ -179,7 +180,9 @@ impl WorkerStore {
             true => spans.widen(&bounds.clone().into()),
             false => spans.widen(leaves),
         };
-        let record = Arc::new(Record::new(leaves.clone(), verified.hashes, bytes.edges));
+        // A whole small file is no neighbor of another block, and its record is quickly read.
+        let is_cached = !verified.hashes.as_bytes().is_empty();
+        let record = Record::new(leaves.clone(), verified.hashes, bytes.edges);
         let offset = pending.encoded_records.len();
         record.encode(segment.id, &mut pending.encoded_records);
         let location = Location {
@@ -189,7 +192,7 @@ impl WorkerStore {
         pending.requested_bytes += requested_bytes;
         pending.blocks.push(PendingBlock {
             segment: segment.id,
-            record,
+            record: is_cached.then(|| Arc::new(record)),
             spans,
             entry: Entry {
                 bounds,
@@ -218,7 +221,9 @@ impl WorkerStore {
         let mut records = self.records.lock();
         for block in &mut pending.blocks {
             block.entry.location.offset += offset;
-            records.insert(block.entry.location, block.record.clone());
+            if let Some(record) = block.record.take() {
+                records.insert(block.entry.location, record);
+            }
         }
         drop(records);
         let mut index = self.index.lock();
