@@ -26,3 +26,5 @@ No check excludes a write between its last `stat` and the rename. That is the sa
 
 **Test.** `crates/cep-store/tests/worker/final_check.rs`; `relay_with_a_flipped_byte_retires_and_refetches_one_group`;
 `worker/modified_payload_is_delivered.py`; `worker/payload_changes_during_final_check.py`.
+
+[The final check](final-check.md) has since replaced most of that hashing.
