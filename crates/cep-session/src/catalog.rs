@@ -36,6 +36,7 @@ pub async fn resolve(
     let mut batches = paths.chunks(MAX_RESOLVED_PATH_COUNT);
     let first_call = create_call(batches.next().unwrap_or_default());
     let mut resolution = call_catalog!(client, first_call => Resolved);
+    client.check_digest(&resolution.version)?;
     for batch in batches {
         resolution
             .entries

@@ -39,7 +39,9 @@ pub fn initialize_logging(default_level: LevelFilter) {
     // openraft logs every failed call to a stopped replica as an error.
     let default = Targets::new()
         .with_default(default_level)
-        .with_target("openraft", LevelFilter::OFF);
+        .with_target("openraft", LevelFilter::OFF)
+        // fuser warns of every operation that a read-only file system omits.
+        .with_target("fuser", LevelFilter::ERROR);
     let filter = match std::env::var(LOG_VARIABLE) {
         Ok(text) if !text.is_empty() => text.parse().unwrap_or_else(|error| {
             print_diagnostic(format_args!(

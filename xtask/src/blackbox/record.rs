@@ -84,6 +84,8 @@ pub enum Event {
         attempt: String,
         output: StreamOutput,
     },
+    /// A read through `cep mount` or `cep gateway` has returned.
+    FileRead(FileRead),
     FaultStarted(Fault),
     FaultEnded {
         fault: String,
@@ -109,6 +111,26 @@ pub enum Event {
     Failover {
         duration_s: f64,
     },
+}
+
+/// One read of a version's only file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileRead {
+    pub host: String,
+    pub version: String,
+    pub range: std::ops::Range<u64>,
+    pub start_s: f64,
+    pub outcome: FileReadOutcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileReadOutcome {
+    Correct,
+    /// `EIO` or status 503.
+    Failed,
+    /// Any other bytes or error.
+    Wrong(String),
 }
 
 /// The interface through which an attempt runs.

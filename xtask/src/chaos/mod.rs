@@ -6,6 +6,7 @@ mod damage;
 mod detector_faults;
 mod environment;
 mod episodes;
+mod file_readers;
 mod holder_faults;
 mod jobs;
 mod load;
@@ -179,6 +180,7 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [ScriptedEpiso
             let index = episode_count.replace(episode_count.get() + 1) % episodes.len();
             episodes::run_episode(cluster, episodes[index], rng)
         }));
+        spawn_loop(Box::new(|rng| file_readers::run_reads(cluster, rng)));
         // An audit may fail while there is no quorum. Only the last one has to succeed.
         repeat_step(cluster, || {
             cluster.sleep(AUDIT_INTERVAL);

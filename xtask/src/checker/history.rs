@@ -12,7 +12,7 @@ use crate::blackbox::network::Traffic;
 use crate::blackbox::output::OutputStatus;
 use crate::blackbox::ranges::{Ranges, expand_selection};
 use crate::blackbox::record::{
-    Client, Effect, Event, Exit, Line, Record, Request, UnavailableRange,
+    Client, Effect, Event, Exit, FileRead, Line, Record, Request, UnavailableRange,
 };
 use crate::blackbox::stream::StreamOutput;
 
@@ -27,6 +27,8 @@ pub struct History {
     pub audits: Vec<(f64, BTreeSet<String>)>,
     /// The end time and the duration of each `cep status`.
     pub status_durations: Vec<(f64, f64)>,
+    /// Each read through the mount or the gateway, with its end time.
+    pub file_reads: Vec<(f64, FileRead)>,
     pub malfunctions: Vec<(f64, String)>,
 }
 
@@ -146,6 +148,7 @@ impl History {
                 request_ids,
             } => self.audits.push((start_s, request_ids)),
             Event::Status { duration_s } => self.status_durations.push((time_s, duration_s)),
+            Event::FileRead(read) => self.file_reads.push((time_s, read)),
             Event::Malfunction(description) => self.malfunctions.push((time_s, description)),
             Event::Published { .. }
             | Event::Sealed { .. }

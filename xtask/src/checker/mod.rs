@@ -8,6 +8,7 @@ mod coverage;
 mod durability;
 mod facts;
 mod faults;
+mod file_reads;
 pub mod history;
 mod integrity;
 mod interface;
@@ -100,6 +101,7 @@ impl Verdict {
         interface::check_malfunctions(history, self);
         interface::check_status_durations(history, self);
         durability::check_audits(history, self);
+        file_reads::check_reads(history, self);
         let verdicts: Vec<Self> = history
             .requests
             .par_iter()

@@ -302,6 +302,11 @@ impl Client {
         Ok(summary)
     }
 
+    /// Returns the scheduler client through which this client looks up names.
+    pub fn get_scheduler(&self) -> &SchedulerClient {
+        &self.0.scheduler
+    }
+
     /// Returns the totals of all reads, streams and downloads so far.
     pub fn get_statistics(&self) -> ReadStatistics {
         *self.0.statistics.lock()

@@ -13,12 +13,13 @@ mod locator;
 mod proxy;
 mod session;
 
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
-use cep_layout::Location;
+use cep_layout::{Hash, Location, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Reply};
 use cep_transport::{Config, Endpoint, SchedulerAddress};
@@ -55,6 +56,8 @@ pub struct SchedulerClient {
     /// What a session tells each leader about this host.
     location: Location,
     agent: Option<Agent>,
+    /// See [`Self::bind_digest`].
+    bound_digests: Arc<Mutex<HashMap<VersionName, Hash>>>,
 }
 
 /// The time that may still be spent on waiting for a leader.
@@ -107,6 +110,7 @@ impl SchedulerClient {
             addresses,
             shared_budget: None,
             location: Location::default(),
+            bound_digests: Arc::default(),
         }
     }
 
@@ -122,6 +126,25 @@ impl SchedulerClient {
     /// Makes this client and its clones connect to the replicas by themselves from now on.
     pub fn leave_agent(&self) {
         self.addresses.agent_departure.notify_one();
+    }
+
+    /// Makes this client and its clones refuse the name of `version` if it ever has another digest,
+    /// as it can after the catalog was restored from a backup. The first digest of a name stays.
+    pub fn bind_digest(&self, version: &VersionInfo) {
+        let mut digests = self.bound_digests.lock();
+        (digests.entry(version.name.clone())).or_insert(version.digest);
+    }
+
+    /// Fails if the name of `version` is bound to another digest.
+    pub(crate) fn check_digest(&self, version: &VersionInfo) -> Result<(), Error> {
+        match self.bound_digests.lock().get(&version.name) {
+            Some(digest) if *digest != version.digest => Err(Error::other(format_args!(
+                "version {} now has other content, with the digest {}; restart this process to read it",
+                version.name,
+                version.format_digest()
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub fn get_schedulers(&self) -> &[SchedulerAddress] {

@@ -7,10 +7,13 @@ mod completions;
 mod credential;
 mod demo;
 mod drain;
+mod file_tree;
 mod forget_node;
+mod gateway;
 pub mod get;
 mod init;
 mod ls;
+mod mount;
 mod node;
 mod publish;
 mod recover;
@@ -54,6 +57,8 @@ pub struct Cli {
 enum Command {
     Get(get::Arguments),
     Ls(ls::Arguments),
+    Mount(mount::Arguments),
+    Gateway(gateway::Arguments),
     Verify(verify::Arguments),
     Publish(publish::Arguments),
     Seal(seal::Arguments),
@@ -83,7 +88,11 @@ impl Cli {
     pub fn is_server(&self) -> bool {
         matches!(
             self.command,
-            Command::Scheduler(_) | Command::Node(_) | Command::Agent(_)
+            Command::Scheduler(_)
+                | Command::Node(_)
+                | Command::Agent(_)
+                | Command::Mount(_)
+                | Command::Gateway(_)
         )
     }
 
@@ -99,7 +108,11 @@ impl Cli {
         launcher.set_agent_command();
         if matches!(
             self.command,
-            Command::Get(_) | Command::Node(_) | Command::Agent(_)
+            Command::Get(_)
+                | Command::Node(_)
+                | Command::Agent(_)
+                | Command::Mount(_)
+                | Command::Gateway(_)
         ) {
             process::retain_frame_buffers();
         }
@@ -111,6 +124,8 @@ impl Cli {
                 return run_transfer_client(|runtime| get::run(arguments, config, runtime));
             }
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
+            Command::Mount(arguments) => run_node(mount::run(arguments, config)),
+            Command::Gateway(arguments) => run_node(gateway::run(arguments, config)),
             Command::Verify(arguments) => verify::run(&arguments),
             Command::Publish(arguments) => return run_client(publish::run(arguments, config)),
             Command::Seal(arguments) => run_client(seal::run(arguments, config)),

@@ -1,6 +1,7 @@
 //! Shows that each check passes on a correct record and fails on the defect that it targets.
 
 mod detector;
+mod file_reads;
 mod revocation;
 mod streams;
 

@@ -1,0 +1,18 @@
+//! Serves a [`cep_vfs::Namespace`] over HTTP and the read-only S3 API, on one port. See
+//! `journal/mount-and-gateway.md`.
+//!
+//! A path that starts with the secret is an HTTP request. Any other must be a signed S3 request.
+
+mod connection;
+mod http;
+mod object;
+mod ranges;
+mod response;
+mod s3;
+mod secret;
+mod server;
+mod text;
+
+pub use s3::ACCESS_KEY_ID;
+pub use secret::Secret;
+pub use server::{load_tls_acceptor, serve};

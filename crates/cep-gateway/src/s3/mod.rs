@@ -1,0 +1,65 @@
+//! The read-only S3 API, with path-style URLs: one bucket whose keys are `NAME@VERSION/path`.
+
+mod listing;
+mod query;
+mod signature;
+
+use std::time::SystemTime;
+
+use cep_vfs::Error;
+use hyper::{Method, StatusCode};
+
+use crate::Secret;
+use crate::object::ObjectReader;
+use crate::response::{Rejection, Request, Response, build_xml_response, check_method};
+use crate::text::decode_path;
+use listing::{BUCKET, XML_NAMESPACE};
+use query::Query;
+pub use signature::ACCESS_KEY_ID;
+
+pub async fn handle_request(
+    objects: &ObjectReader,
+    request: &Request,
+    secret: &Secret,
+) -> Result<Response, Rejection> {
+    let query = Query::parse(request.uri.query().unwrap_or_default());
+    signature::check_signature(request, &query, secret, SystemTime::now())?;
+    check_method(request)?;
+    let (namespace, path) = (&objects.namespace, decode_path(request.uri.path())?);
+    let path = path.strip_prefix('/').unwrap_or_default();
+    let element = match path.split_once('/').unwrap_or((path, "")) {
+        ("", "") => format!(
+            "<ListAllMyBucketsResult xmlns=\"{XML_NAMESPACE}\"><Owner><ID>cep</ID></Owner><Buckets><Bucket>\
+             <Name>{BUCKET}</Name><CreationDate>2000-01-01T00:00:00.000Z</CreationDate>\
+             </Bucket></Buckets></ListAllMyBucketsResult>"
+        ),
+        (BUCKET, "") if request.method == Method::HEAD => String::new(),
+        (BUCKET, "") if query.get("location").is_some() => {
+            format!("<LocationConstraint xmlns=\"{XML_NAMESPACE}\"/>")
+        }
+        (BUCKET, "") => listing::list_objects(namespace, &query).await?,
+        (BUCKET, key) => {
+            query.check_names(&[])?;
+            let (name, path) = key.split_once('/').unwrap_or((key, ""));
+            let version = namespace.find_version(name).await?;
+            let entry = namespace.find_entry(&version, path).await?;
+            if entry.length.is_none() {
+                return Err(
+                    Error::absent(format_args!("{key:?} is a prefix, and not an object")).into(),
+                );
+            }
+            return objects.send_file(request, &version, &entry).await;
+        }
+        (bucket, _) => {
+            let message = format_args!(
+                "the only bucket is {BUCKET}, not {bucket:?}; use path-style addressing"
+            );
+            return Err(Rejection::new(
+                StatusCode::NOT_FOUND,
+                "NoSuchBucket",
+                message,
+            ));
+        }
+    };
+    Ok(build_xml_response(StatusCode::OK, element))
+}

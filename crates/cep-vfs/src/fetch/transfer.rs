@@ -1,0 +1,216 @@
+//! Moves the bytes of a fetch from the cluster to the cache: in small reads, or as one stream.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{NamedPattern, Pattern, RangeSet};
+use cep_peer::{ByteStream, ClientError, Query, Read, StreamOptions};
+use cep_session::Error;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::SharedFile;
+
+/// A read-ahead of this size becomes a scheduled request, so that readers relay it to each other.
+const MIN_STREAM_BYTES: u64 = 8 << 20;
+/// The limit of the window of one stream.
+const MAX_WINDOW_BYTES: u64 = 128 << 20;
+/// The limit of one read of a smaller read-ahead, and of the concurrent ones.
+const PIECE_BYTES: u64 = 1 << 20;
+const MAX_PIECE_COUNT: usize = 4;
+/// The limit of the unread bytes that one read-ahead puts into the cache.
+const MAX_UNREAD_BYTES: u64 = 8 << 20;
+/// A read-ahead ends after this long without a read, or after the shorter time if other streams
+/// lack memory.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// For this long after a read has waited for a leader in vain, other reads of its file do not.
+const LEADERLESS_FAILURE_LIFETIME: Duration = Duration::from_secs(8);
+/// How long a complete stream keeps relaying its window.
+const RELAY_DURATION: Duration = Duration::from_secs(2);
+
+/// The memory for the windows of streams, in MiB.
+pub(super) struct StreamBudget(Arc<Semaphore>);
+
+impl StreamBudget {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self(Arc::new(Semaphore::new((capacity_bytes >> 20) as usize)))
+    }
+
+    /// Returns the largest window that leaves half of the free memory to other streams.
+    fn get_max_window_bytes(&self) -> u64 {
+        ((self.0.available_permits() as u64 / 2) << 20).min(MAX_WINDOW_BYTES)
+    }
+
+    /// Reserves the window for a stream of `byte_count` bytes, unless it would be too small.
+    fn reserve_window(&self, byte_count: u64) -> Option<OwnedSemaphorePermit> {
+        let window_bytes = byte_count.min(self.get_max_window_bytes());
+        let permit_count =
+            (window_bytes >= MIN_STREAM_BYTES).then(|| window_bytes.div_ceil(1 << 20))?;
+        self.0
+            .clone()
+            .try_acquire_many_owned(permit_count as u32)
+            .ok()
+    }
+}
+
+impl SharedFile {
+    /// Fetches `ranges` for a waiting read. If a read of this file has just waited for a leader in
+    /// vain, only the holders are tried, so that a program's consecutive reads do not each wait.
+    pub(super) async fn transfer_demand(
+        &self,
+        id: u64,
+        ranges: &RangeSet,
+    ) -> Result<(), ClientError> {
+        let (client, failures) = (&self.fetcher.client, &self.fetcher.leaderless_failures);
+        let lacks_leader = || !client.get_scheduler().is_connected();
+        let is_recent = |time: &Instant| time.elapsed() < LEADERLESS_FAILURE_LIFETIME;
+        let has_waited = lacks_leader() && failures.lock().get(&self.key).is_some_and(is_recent);
+        let result = match has_waited {
+            true => {
+                let read = Read::patterns(&self.path, convert_to_patterns(ranges)?);
+                let packed = client.try_read(self.version.name(), read).await?;
+                packed
+                    .map(|packed| self.store_bytes(id, ranges, packed))
+                    .ok_or_else(|| {
+                        Error::retry("its holders do not answer, and there is no leader").into()
+                    })
+            }
+            false => self.transfer_piece(id, ranges).await,
+        };
+        if result.is_err() && lacks_leader() {
+            let mut failures = failures.lock();
+            failures.retain(|_, time| is_recent(time));
+            failures.insert(self.key, Instant::now());
+        }
+        result
+    }
+
+    /// Fetches `ranges` with one read, which needs no scheduler if their holders answer.
+    async fn transfer_piece(&self, id: u64, ranges: &RangeSet) -> Result<(), ClientError> {
+        let read = Read::patterns(&self.path, convert_to_patterns(ranges)?);
+        let packed = self.fetcher.client.read(self.version.name(), read).await?;
+        self.store_bytes(id, ranges, packed);
+        Ok(())
+    }
+
+    /// Fetches `ranges` in order, as the readers at `positions` approach them.
+    pub(super) async fn transfer_ahead(
+        &self,
+        id: u64,
+        ranges: &RangeSet,
+        mut positions: watch::Receiver<u64>,
+    ) -> Result<(), ClientError> {
+        if self.fetcher.client.get_scheduler().is_connected()
+            && let Some(window) = self.fetcher.streams.reserve_window(ranges.count())
+        {
+            return self
+                .transfer_stream(id, ranges, &mut positions, window)
+                .await;
+        }
+        let pieces = stream::unfold((0, positions), |(offset, mut positions)| async move {
+            let piece = take_prefix(ranges, offset, PIECE_BYTES);
+            let bounds = piece.bounds()?;
+            let has_reader = self
+                .wait_for_reader(ranges, bounds.start, &mut positions)
+                .await;
+            has_reader.then_some((piece, (bounds.end, positions)))
+        });
+        let transfer = |piece| async move { self.transfer_piece(id, &piece).await };
+        pieces
+            .map(Ok)
+            .try_for_each_concurrent(MAX_PIECE_COUNT, transfer)
+            .await
+    }
+
+    async fn transfer_stream(
+        &self,
+        id: u64,
+        ranges: &RangeSet,
+        positions: &mut watch::Receiver<u64>,
+        window: OwnedSemaphorePermit,
+    ) -> Result<(), ClientError> {
+        let mut stream = self.start_stream(ranges, (window.num_permits() as u64) << 20)?;
+        let mut offset = 0;
+        while let Some(start) = ranges.find_next(offset) {
+            if !self.wait_for_reader(ranges, start, positions).await {
+                return Ok(());
+            }
+            let block = stream.try_next().await?;
+            let block = block.ok_or_else(|| {
+                Error::other(format_args!("the stream has ended at offset {start}"))
+            })?;
+            let piece = take_prefix(ranges, start, block.len() as u64);
+            offset = piece.bounds().map_or(start, |bounds| bounds.end);
+            self.store_bytes(id, &piece, block);
+        }
+        // The readers of a hot region seldom reach the same bytes at the same time.
+        if self.fetcher.streams.get_max_window_bytes() == MAX_WINDOW_BYTES {
+            tokio::spawn(async move {
+                sleep(RELAY_DURATION).await;
+                drop((stream, window));
+            });
+        }
+        Ok(())
+    }
+
+    fn start_stream(&self, ranges: &RangeSet, window_bytes: u64) -> Result<ByteStream, Error> {
+        let patterns = convert_to_patterns(ranges)?
+            .into_iter()
+            .map(|pattern| NamedPattern {
+                file: None,
+                pattern,
+            });
+        let query = Query {
+            version: self.version.name().clone(),
+            paths: vec![self.path.clone()],
+            patterns: patterns.collect(),
+        };
+        let options = StreamOptions {
+            window_bytes,
+            ..StreamOptions::default()
+        };
+        Ok(self.fetcher.client.stream(query, options))
+    }
+
+    /// Waits until few bytes of `ranges` before `offset` are unread. Returns false if the readers
+    /// are idle for too long.
+    async fn wait_for_reader(
+        &self,
+        ranges: &RangeSet,
+        offset: u64,
+        positions: &mut watch::Receiver<u64>,
+    ) -> bool {
+        let mut read_at = Instant::now();
+        loop {
+            let position = (*positions.borrow_and_update()).min(offset);
+            if ranges.clip(position..offset).count() < MAX_UNREAD_BYTES {
+                return true;
+            }
+            let is_contended = || self.fetcher.streams.get_max_window_bytes() < MIN_STREAM_BYTES;
+            match timeout(CONTENDED_IDLE_TIMEOUT, positions.changed()).await {
+                Ok(Ok(())) => read_at = Instant::now(),
+                Err(_) if read_at.elapsed() < IDLE_TIMEOUT && !is_contended() => {}
+                _ => return false,
+            }
+        }
+    }
+}
+
+/// Returns the first `byte_count` bytes of `ranges` from `offset` on.
+fn take_prefix(ranges: &RangeSet, offset: u64, mut byte_count: u64) -> RangeSet {
+    let prefix = ranges.iter_within(offset..u64::MAX).map_while(|range| {
+        let length = byte_count.min(range.end - range.start);
+        byte_count -= length;
+        (length > 0).then_some(range.start..range.start + length)
+    });
+    prefix.collect()
+}
+
+fn convert_to_patterns(ranges: &RangeSet) -> Result<Vec<Pattern>, Error> {
+    let patterns = ranges
+        .iter()
+        .map(|range| Pattern::new(range.start, range.end - range.start, []));
+    patterns.collect::<Result<_, _>>().map_err(Error::invalid)
+}

@@ -1,0 +1,129 @@
+//! The lookup of versions and paths.
+
+use std::sync::Arc;
+
+use cep_layout::{VersionInfo, VersionName};
+use cep_messages::catalog::PathEntry;
+use cep_peer::Client;
+use cep_session::{ErrorKind, catalog};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::fetch::Fetcher;
+use crate::listing::PageCache;
+use crate::{Error, OpenFile, Version};
+
+/// The least memory of a [`Namespace`]. Less would evict read-ahead before it is read.
+pub const MIN_MEMORY_BYTES: u64 = 128 << 20;
+/// The limit of the names that one process sees in its life. An index fits 20 bits of an inode number.
+const MAX_VERSION_COUNT: usize = (1 << 20) - 1;
+
+/// The file tree of one cluster. Its methods must be called within a tokio runtime.
+pub struct Namespace {
+    pub(crate) client: Client,
+    pub(crate) pages: PageCache,
+    versions: Mutex<FxHashMap<VersionName, Arc<Version>>>,
+    fetcher: Arc<Fetcher>,
+}
+
+impl Namespace {
+    /// Waits until a leader has accepted the credential of `client`. File data uses at most
+    /// `memory_bytes`, which must be at least [`MIN_MEMORY_BYTES`].
+    pub async fn connect(client: Client, memory_bytes: u64) -> Result<Self, cep_session::Error> {
+        if memory_bytes < MIN_MEMORY_BYTES {
+            return Err(cep_session::Error::invalid(format_args!(
+                "the memory of {memory_bytes} bytes is below the minimum of {MIN_MEMORY_BYTES}"
+            )));
+        }
+        client.get_scheduler().get_local_ip().await?;
+        Ok(Self {
+            fetcher: Arc::new(Fetcher::new(client.clone(), memory_bytes)),
+            client,
+            pages: PageCache::default(),
+            versions: Mutex::default(),
+        })
+    }
+
+    /// Returns the sealed versions in the order of their names.
+    pub async fn list_versions(&self) -> Result<Vec<Arc<Version>>, Error> {
+        let summaries = self.client.list_versions().await?;
+        let sealed = summaries.into_iter().filter_map(|summary| summary.sealed);
+        sealed.map(|info| self.register_version(info)).collect()
+    }
+
+    /// Returns the sealed version `name`. A version that once existed is never [`Error::Absent`].
+    pub async fn find_version(&self, name: &str) -> Result<Arc<Version>, Error> {
+        let name: VersionName = name.parse().map_err(Error::absent)?;
+        let known = self.versions.lock().get(&name).cloned();
+        if let Some(version) = known {
+            version.check().await?;
+            return Ok(version);
+        }
+        match catalog::resolve(self.client.get_scheduler(), &name, &[]).await {
+            Ok(resolution) if resolution.version.name == name => {
+                self.register_version(resolution.version)
+            }
+            // The files of one store could come from two versions if an alias moved.
+            Ok(resolution) => Err(Error::absent(format_args!(
+                "{name} is an alias; use {}",
+                resolution.version.name
+            ))),
+            Err(error) if error.kind() == ErrorKind::NotFound && !error.is_version_removed => {
+                Err(Error::absent(error))
+            }
+            Err(error) => {
+                tracing::warn!("cannot look up {name}: {error}");
+                Err(error.into())
+            }
+        }
+    }
+
+    fn register_version(&self, info: VersionInfo) -> Result<Arc<Version>, Error> {
+        let mut versions = self.versions.lock();
+        if let Some(version) = versions.get(&info.name) {
+            return Ok(version.clone());
+        }
+        if versions.len() == MAX_VERSION_COUNT {
+            return Err(Error::failed(format_args!(
+                "this process has seen {MAX_VERSION_COUNT} versions, which is its limit; restart it"
+            )));
+        }
+        let scheduler = self.client.get_scheduler().clone();
+        let version = Arc::new(Version::new(versions.len() as u32, info, scheduler));
+        versions.insert(version.name().clone(), version.clone());
+        Ok(version)
+    }
+
+    /// Returns the file or directory whose name is exactly `path`. The root is the empty path.
+    pub async fn find_entry(&self, version: &Arc<Version>, path: &str) -> Result<PathEntry, Error> {
+        version.check().await?;
+        if path.is_empty() {
+            return Ok(version.get_root());
+        }
+        let name = version.name();
+        match self
+            .client
+            .stat_cached(name, path)
+            .await
+            .map_err(Error::from)
+        {
+            Ok(entry) if entry.path != path => Err(Error::absent(format_args!(
+                "version {name} has no file or directory {path:?}"
+            ))),
+            Err(error @ Error::Failed(_)) => {
+                tracing::warn!("cannot look up {path:?} in {name}: {error}");
+                Err(error)
+            }
+            result => result,
+        }
+    }
+
+    /// Opens `entry`, which [`Self::find_entry`] or a listing of `version` has returned.
+    pub fn open_file(&self, version: &Arc<Version>, entry: &PathEntry) -> Result<OpenFile, Error> {
+        let length = entry.length.ok_or_else(|| {
+            let (path, name) = (&entry.path, version.name());
+            Error::absent(format_args!("{path:?} of version {name} is a directory"))
+        })?;
+        Ok(OpenFile::new(self.fetcher.open(version, entry, length)))
+    }
+}

@@ -1,0 +1,46 @@
+# The mount and the gateway
+
+Outside Python and Rust, no program could read part of a file. One level of 16 NetCDF files with `ncks` needed a download of 546 MB,
+where nginx sent 11 MB. `cep-vfs` has what both front ends share, on the public `Client`.
+
+## The page cache turns a loss into zeros
+
+The plan was to let the kernel cache pages, and never to answer with a short read. Both cannot hold. A `read` through the page cache
+that has copied one page and then meets `EIO` returns short, whatever the file system replies. libnetcdf's `px_pgin` fills a short
+read with zeros. With the holder of the second half of a NetCDF-3 file of ones killed:
+
+| Mount | `ncks` 5.1.4 (libnetcdf 4.9.0) and conda-forge's (4.9.3) |
+|---|---|
+| Page cache | `1 1 1 0 0 0 0`, exit status 0 |
+| Direct I/O | "Input/output error", exit status 1 |
+
+A first trial showed no difference, because its boundary fell into the first page of the library's 8 KiB block.
+
+So files are opened with `FOPEN_DIRECT_IO`: a call below 1 MiB is one request, and fails whole. Larger calls are split by the kernel and can
+still be short. The price is a cache in the process, a context switch for every `read`, and no `MAP_SHARED` before Linux 6.6
+(`FUSE_DIRECT_IO_ALLOW_MMAP`). `--page-cache` is the other design. Attributes and names are cached by the kernel in both.
+
+## Read-ahead must not decide a read's result
+
+The client reports a loss after about 22 s, so two waits in a row miss the 30 s.
+
+- Waiting for a read-ahead, and reading again when it fails, would take 44 s. A read therefore waits only while a fetch delivers, and
+  after 2 s of silence fetches for itself.
+- The first version applied that only to read-ahead. The fault script showed that a read of the last available bytes took 22 s, since its
+  fetch was rounded to 16 KiB. Now the rule covers every fetch that has other bytes.
+- Without a leader, netCDF4-python needed 40 to 45 s: HDF5 probes for its signature at each power of two, ignores the error, and the
+  read of the data waits again. After one such wait, reads of that file only try the holders. One remembered file was not enough.
+- The kernel repeats a failed page read, so a failure is remembered for 1 s.
+
+## Other decisions
+
+| Decision | Alternative, and why not |
+|---|---|
+| A name is bound to its first digest for the life of the process, in `SchedulerClient` | New inodes for new content would still let Zarr take old and new chunks. A check by polling leaves a window. Only a lost catalog can change a digest |
+| A version's status is checked when it is used, and is at most 6 s old | Polling every version that was ever listed would cost the leader 2,500 calls per second per host at 5,000 versions |
+| After a revocation both keep running and fail every request | An unmount leaves an empty directory, which reads as absence |
+| No `auto_unmount` | The same, after a crash |
+| The mount polls `/proc/PID/status` of a reader that waits | `FUSE_INTERRUPT` does not name the signal, and `EINTR` for SIGALRM or SIGCHLD would fail healthy reads |
+| The modification time comes from the digest | With a constant time, `rsync` skips a changed file of equal length |
+| Own S3 code on hyper, about 600 lines | `s3s` 0.14 has 151,000 lines and 44 direct dependencies, and CI builds the workspace four times. Its build was not timed. Only `fuser` and `memoffset` are new in `Cargo.lock` |
+| A long read-ahead is a stream; one below 8 MiB is direct reads of 1 MiB | Only scheduled requests relay, but each costs a Raft commit |

@@ -1,0 +1,149 @@
+"""The file system that `cep mount` shows."""
+
+import errno
+import mmap
+import os
+import random
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from file_tree_harness import (
+    MIB,
+    count_sent_bytes,
+    create_content,
+    start_mount,
+    start_server,
+    write_files,
+)
+from python_harness import Cluster
+
+
+def test_the_tree_has_the_published_files(
+    mountpoint: Path, version: str, files: dict[str, bytes]
+) -> None:
+    root = mountpoint / version
+    assert version in os.listdir(mountpoint)
+    paths = list(root.rglob("*"))
+    assert {
+        str(path.relative_to(root)): path.read_bytes() for path in paths if path.is_file()
+    } == files
+    assert len({path.stat().st_ino for path in [root, *paths]}) == len(paths) + 1
+
+
+def test_absent_names_and_writes_have_their_errors(mountpoint: Path, version: str) -> None:
+    for path in ["none@1", "no version", f"{version}/a/x", f"{version}/\udcff"]:
+        with pytest.raises(FileNotFoundError):
+            (mountpoint / path).stat()
+    with pytest.raises(OSError) as error:
+        (mountpoint / version / "a.txt").write_bytes(b"")
+    assert error.value.errno == errno.EROFS
+
+
+def test_a_version_appears_when_it_is_sealed(
+    cluster: Cluster, mountpoint: Path, version: str
+) -> None:
+    cluster.publish_path("late@1", write_files(cluster, {"a.txt": b"other"}), 0)
+    assert not (mountpoint / "late@1").exists() and "late@1" not in os.listdir(mountpoint)
+    cluster.run_command("seal", "late@1")
+    late_path, other_path = mountpoint / "late@1/a.txt", mountpoint / version / "a.txt"
+    assert late_path.read_bytes() == b"other"
+    assert late_path.stat().st_mtime != other_path.stat().st_mtime
+
+
+def test_a_directory_of_several_pages_is_listed(
+    mountpoint: Path, many_files_version: str, many_names: list[str]
+) -> None:
+    with os.scandir(mountpoint / many_files_version / "d") as entries:
+        assert [f"d/{entry.name}{'/f' * entry.is_dir()}" for entry in entries] == many_names
+
+
+@pytest.mark.usefixtures("mountpoint")
+@pytest.mark.parametrize("options", [[], ["--page-cache"]])
+def test_concurrent_patterns_read_the_right_bytes(
+    cluster: Cluster, version: str, files: dict[str, bytes], options: list[str]
+) -> None:
+    content = files["large"]
+
+    def check_pattern(seed: int) -> None:
+        generator = random.Random(seed)
+        length = generator.choice([100, 5000, 65536, MIB, 3 * MIB])
+        stride = length + generator.choice([0, 0, 70_001, MIB])
+        offsets = range(generator.randrange(10 * MIB), len(content) + stride, stride)[:200]
+        with open(mountpoint / version / "large", "rb", buffering=0) as file:
+            for offset in offsets:
+                assert os.pread(file.fileno(), length, offset) == content[offset : offset + length]
+
+    # The file exceeds the cache.
+    with (
+        start_mount(cluster, "--memory", "128MiB", *options) as mountpoint,
+        ThreadPoolExecutor(6) as executor,
+    ):
+        list(executor.map(check_pattern, range(18)))
+
+
+@pytest.mark.parametrize("flags", [mmap.MAP_PRIVATE, mmap.MAP_SHARED])
+def test_a_file_can_be_mapped(
+    mountpoint: Path, version: str, files: dict[str, bytes], flags: int
+) -> None:
+    if flags == mmap.MAP_SHARED and tuple(map(int, os.uname().release.split(".")[:2])) < (6, 6):
+        pytest.skip("needs Linux 6.6")
+    with (
+        open(mountpoint / version / "large", "rb") as file,
+        mmap.mmap(file.fileno(), 0, flags, mmap.PROT_READ) as mapping,
+    ):
+        assert mapping[-3 * MIB :] == files["large"][-3 * MIB :]
+
+
+def test_readers_share_few_more_bytes_than_they_read(cluster: Cluster, mountpoint: Path) -> None:
+    path = (
+        mountpoint
+        / cluster.create_version(write_files(cluster, {"a": create_content(20 * MIB)}))
+        / "a"
+    )
+    initial_bytes = count_sent_bytes(cluster, 0)
+    command = ["dd", f"if={path}", "of=/dev/null", "bs=64k", "skip=100", "count=32", "status=none"]
+    for _ in range(2):
+        assert not any(process.wait() for process in [subprocess.Popen(command) for _ in range(8)])
+    assert 2 * MIB <= count_sent_bytes(cluster, 0) - initial_bytes <= 4 * MIB
+
+
+@pytest.mark.usefixtures("mountpoint")
+@pytest.mark.parametrize("is_unmounted", [False, True])
+def test_the_process_ends_cleanly(
+    cluster: Cluster, version: str, tmp_path: Path, is_unmounted: bool
+) -> None:
+    with start_server(cluster.config, "mount", tmp_path) as server:
+        if is_unmounted:
+            subprocess.run(["fusermount3", "-u", tmp_path], check=True)
+            assert server.process.wait(10) == 0
+        else:
+            with open(tmp_path / version / "a.txt"):
+                server.process.terminate()
+                assert server.process.wait(10) == 0
+    assert not tmp_path.is_mount()
+
+
+@pytest.mark.usefixtures("mountpoint")
+def test_a_killed_mount_does_not_look_empty(cluster: Cluster, version: str, tmp_path: Path) -> None:
+    with start_server(cluster.config, "mount", tmp_path) as server:
+        server.process.kill()
+    try:
+        with pytest.raises(OSError) as error:
+            (tmp_path / version / "a.txt").stat()
+        result = cluster.run_command("mount", tmp_path, check=False)
+    finally:
+        subprocess.run(["fusermount3", "-u", tmp_path], check=True)
+    assert error.value.errno == errno.ENOTCONN
+    assert result.returncode == 2 and "fusermount3 -u" in result.stderr
+
+
+def test_bad_arguments_are_refused(cluster: Cluster, tmp_path: Path) -> None:
+    for arguments, message in [
+        ([tmp_path / "none"], "No such file"),
+        ([cluster.directory], "is not empty"),
+        ([tmp_path, "--memory", "1MB"], "below the minimum"),
+    ]:
+        result = cluster.run_command("mount", *arguments, check=False)
+        assert result.returncode == 2 and message in result.stderr

@@ -1,0 +1,60 @@
+//! A read through the mount or the gateway is correct, or fails in time and for a recorded reason.
+
+use super::history::{History, RequestHistory};
+use super::losses::{RECOVERY_LIMIT_S, REPORT_LIMIT_S, Sources};
+use super::{Promise, Verdict};
+use crate::blackbox::record::{FileRead, FileReadOutcome, Request};
+
+/// Checks every recorded [`FileRead`].
+pub fn check_reads(history: &History, verdict: &mut Verdict) {
+    for (end_s, read) in &history.file_reads {
+        verdict.add_count("file_reads", 1);
+        verdict.update_maximum("file_read_s", end_s - read.start_s);
+        if read.outcome != FileReadOutcome::Correct || *end_s > read.start_s + REPORT_LIMIT_S {
+            check_read(history, read, *end_s, verdict);
+        }
+    }
+}
+
+fn check_read(history: &History, read: &FileRead, end_s: f64, verdict: &mut Verdict) {
+    let request = RequestHistory {
+        request: Request {
+            host: read.host.clone(),
+            version: read.version.clone(),
+            ..Request::default()
+        },
+        requested: [read.range.clone()].into_iter().collect(),
+        attempts: Vec::new(),
+        output_checks: Vec::new(),
+    };
+    let (sources, ranges) = (Sources::new(history, &request), &request.requested);
+    let subject = format!(
+        "the read of {:?} of {} on {} at {:.1}",
+        read.range, read.version, read.host, read.start_s
+    );
+    let limit = read.start_s..read.start_s + REPORT_LIMIT_S;
+    if end_s > limit.end && !sources.list_lost_throughout(ranges, &limit).is_empty() {
+        let description = format!("no error within {REPORT_LIMIT_S} s of a loss");
+        verdict.add_violation(Promise::BoundedSilence, &subject, description);
+    }
+    match &read.outcome {
+        FileReadOutcome::Correct => {}
+        FileReadOutcome::Wrong(description) => {
+            verdict.add_violation(Promise::Integrity, subject, description)
+        }
+        FileReadOutcome::Failed => {
+            verdict.add_count("failed_file_reads", 1);
+            let mut quorum_losses = history.list_quorum_losses(&read.host).into_iter();
+            if !sources.may_report(ranges, end_s)
+                && !quorum_losses
+                    .any(|loss| loss.start <= end_s && loss.end >= end_s - RECOVERY_LIMIT_S)
+            {
+                verdict.add_violation(
+                    Promise::NoFalseReport,
+                    subject,
+                    "it has failed with a holder and a quorum",
+                );
+            }
+        }
+    }
+}
