@@ -69,6 +69,7 @@ pub struct State {
     pub gates: Gates,
     pub histories: SecondaryMap<PeerKey, History>,
     pub outputs: VecDeque<(PeerId, Output)>,
+    first_copy_bytes: SecondaryMap<PeerKey, u64>,
     /// The source of assignment IDs, ranks and stage IDs.
     sequence: u64,
     /// The next phase of [`Self::update_estimates`].
@@ -97,6 +98,7 @@ impl State {
             gates: Gates::default(),
             histories: SecondaryMap::new(),
             outputs: VecDeque::new(),
+            first_copy_bytes: SecondaryMap::new(),
             sequence: 0,
             phase: Phase::Priors,
             was_measured: false,
@@ -210,12 +212,22 @@ impl State {
         self.gates.list_throttled(now, receiver, has_announced)
     }
 
-    /// Returns the bytes of first copies that `holder` has yet to be assigned, in all versions.
+    /// Returns the bytes of first copies that `holder` had yet to be assigned at the last tick, in all versions.
     pub fn get_first_copy_bytes(&self, holder: PeerKey) -> u64 {
-        let versions = self.active_versions.iter().map(|id| &self.versions[id]);
-        versions
-            .map(|version| version.first_copies.get_load(holder))
-            .sum()
+        self.first_copy_bytes.get(holder).copied().unwrap_or(0)
+    }
+
+    fn update_first_copy_bytes(&mut self) {
+        self.first_copy_bytes.clear();
+        for id in &self.active_versions {
+            for (holder, byte_count) in self.versions[id].first_copies.iter_loads() {
+                if self.peers.contains(holder)
+                    && let Some(entry) = self.first_copy_bytes.entry(holder)
+                {
+                    *entry.or_default() += byte_count;
+                }
+            }
+        }
     }
 
     /// Updates the rates, the job's remaining time, the round and the prices. Returns false if the
@@ -304,6 +316,7 @@ impl State {
         let requests = self.index.iter().map(|(_, request)| request);
         let incomplete = requests.filter(|request| request.missing_cell_count > 0);
         self.active_versions = incomplete.map(|request| request.version).collect();
+        self.active_versions.dedup();
         self.active_versions.sort_unstable();
         self.active_versions.dedup();
         self.was_measured = self.network.is_measured;
@@ -341,6 +354,7 @@ impl State {
 
     /// Updates the rounds and the prices. All uplinks together have `upload_rate`.
     fn update_time_scale(&mut self, upload_rate: f64) {
+        self.update_first_copy_bytes();
         let old_round_s = self.time_scale.round_s;
         let (mut jobs, mut missing_bytes) = (Vec::new(), FxHashMap::default());
         for share in self.jobs.list_shares() {

@@ -55,6 +55,8 @@ pub struct Storage {
     shares: FxHashMap<PeerKey, Share>,
     /// The keys of `shares` by node.
     holders: FxHashMap<NodeId, PeerKey>,
+    /// Changes whenever the stored cells may.
+    pub revision: u64,
 }
 
 impl Storage {
@@ -64,6 +66,7 @@ impl Storage {
             regions: vec![RegionStorage::default(); layout.count_regions()],
             shares: FxHashMap::default(),
             holders: FxHashMap::default(),
+            revision: 0,
         }
     }
 
@@ -72,7 +75,7 @@ impl Storage {
         if Arc::ptr_eq(&self.placement, &placement) {
             return false;
         }
-        self.placement = placement;
+        (self.placement, self.revision) = (placement, self.revision + 1);
         for region in &mut self.regions {
             (region.classes, region.replicas, region.stored_cells) = Default::default();
         }
@@ -107,6 +110,7 @@ impl Storage {
     }
 
     fn update_regions(&mut self, share: &Share, update_counts: fn(&mut CellCounts, CellMask)) {
+        self.revision += 1;
         let damaged = share.damaged.iter().map(|(region, _)| (region, 0));
         for (region, cells) in share.intact.iter().chain(damaged) {
             let region = &mut self.regions[region as usize];

@@ -2,7 +2,8 @@
 //!
 //! A *round* is a fixed share of the mean download time of the requests. Receivers report once per
 //! round, and every link has a few rounds of work assigned. So the number of messages per request
-//! depends neither on its bytes nor on the link rates.
+//! depends neither on its bytes nor on the link rates. With very many requests, rounds are
+//! *stretched*, so that each request costs the leader less. See `journal/leader-scale.md`.
 
 use crate::settings::Settings;
 
@@ -24,6 +25,12 @@ const OVERLOAD_GROWTH: f64 = 1.1;
 const MAX_OVERLOAD_FACTOR: f64 = 6.0;
 /// The number of requests up to which searches have their full size and assignments their least.
 const FULL_SEARCH_REQUEST_COUNT: f64 = 1500.0;
+/// The number of requests from which searches shrink with the square root of it.
+const LARGE_REQUEST_COUNT: f64 = 4.0 * FULL_SEARCH_REQUEST_COUNT;
+/// The shortest round, over the square root of the requests beyond that number. It is 4 s for 128,000.
+const STRETCHED_ROUND_S: f64 = 0.012;
+/// The stretch from which a round counts as stretched.
+const MIN_STRETCH_FACTOR: f64 = 2.0;
 /// The quantile of the requests' remaining times that counts as the job's, to ignore outliers.
 const TIME_LEFT_QUANTILE: f64 = 0.98;
 /// The time without a report after which a peer with work is suspect: in seconds and in rounds.
@@ -50,6 +57,8 @@ pub struct TimeScale {
     pub active_count: usize,
     /// The factor by which rounds are longer because the leader is short of CPU time.
     pub overload_factor: f64,
+    /// The factor by which [`STRETCHED_ROUND_S`] lengthens the round.
+    pub stretch_factor: f64,
     /// The shortest time that a receiver has waited for the dispatcher since the last update.
     min_queue_delay_s: Option<f64>,
 }
@@ -62,6 +71,7 @@ impl Default for TimeScale {
             mean_remaining_s: 1.0,
             active_count: 0,
             overload_factor: 1.0,
+            stretch_factor: 1.0,
             min_queue_delay_s: None,
         }
     }
@@ -75,7 +85,24 @@ impl TimeScale {
 
     /// Scales the size of a search, so that the leader's work grows more slowly than the requests.
     pub fn scale_search(&self, count: usize) -> usize {
-        (count as f64 / self.get_load_factor()).ceil() as usize
+        self.scale_scan((count as f64 / self.get_load_factor()).ceil() as usize)
+    }
+
+    /// Scales a size that is constant up to [`LARGE_REQUEST_COUNT`].
+    pub fn scale_scan(&self, count: usize) -> usize {
+        let factor = (self.active_count as f64 / LARGE_REQUEST_COUNT).max(1.0);
+        ((count as f64 / factor.sqrt()).ceil() as usize).max(count.min(2))
+    }
+
+    /// Scales the size of a scan that costs a cache miss per item, so that the work of all requests
+    /// together is constant beyond [`LARGE_REQUEST_COUNT`].
+    pub fn scale_lookups(&self, count: usize) -> usize {
+        self.scale_scan(self.scale_scan(count))
+    }
+
+    /// Returns whether the requests are so many that the leader plans with fewer, larger assignments.
+    pub fn is_stretched(&self) -> bool {
+        self.stretch_factor >= MIN_STRETCH_FACTOR
     }
 
     /// Returns the time that an assignment takes on its slowest link.
@@ -131,11 +158,18 @@ impl TimeScale {
         let end_share = (time_left_s / (2.0 * RAMP_ROUNDS * round_s)).max(MIN_ROUND_SHARE);
         let round_s = round_s * start_share.min(end_share).min(1.0);
         // A stream can be planned only as far ahead as its window.
-        let limits = workers
-            .iter()
-            .map(|worker| round_s.min(worker.window_s / WINDOW_ROUNDS));
-        let round_s = limits.sum::<f64>() / count * self.overload_factor;
-        self.round_s = round_s.max(settings.min_round_s).min(MAX_ROUND_S);
+        let limit_round = |round_s: f64| {
+            let limits =
+                (workers.iter()).map(|worker| round_s.min(worker.window_s / WINDOW_ROUNDS));
+            limits.sum::<f64>() / count
+        };
+        let excess_count = (self.active_count as f64 - LARGE_REQUEST_COUNT).max(0.0);
+        let stretched_s = limit_round(round_s.max(STRETCHED_ROUND_S * excess_count.sqrt()));
+        self.stretch_factor =
+            (stretched_s / limit_round(round_s).max(settings.min_round_s)).max(1.0);
+        self.round_s = (stretched_s * self.overload_factor)
+            .max(settings.min_round_s)
+            .min(MAX_ROUND_S);
         self.time_left_s = time_left_s.max(self.round_s);
     }
 }
@@ -144,4 +178,36 @@ pub fn get_quantile(values: impl Iterator<Item = f64>, quantile: f64) -> Option<
     let mut values: Vec<_> = values.collect();
     let index = (values.len() as f64 * quantile) as usize;
     (index < values.len()).then(|| *values.select_nth_unstable_by(index, f64::total_cmp).1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the time scale of a job that is half complete, among `active_count` requests.
+    fn create_time_scale(active_count: usize, window_s: f64) -> TimeScale {
+        let worker = DownloadTime {
+            total_s: 9.0,
+            remaining_s: 4.5,
+            window_s,
+        };
+        let mut time_scale = TimeScale::default();
+        time_scale.update_load(active_count);
+        time_scale.update_round(&Settings::default(), &[worker], 0.0);
+        time_scale
+    }
+
+    #[test]
+    fn only_very_many_requests_stretch_a_round_and_not_beyond_a_window() {
+        let describe = |active_count, window_s| {
+            let time_scale = create_time_scale(active_count, window_s);
+            (
+                (time_scale.round_s * 10.0).round(),
+                time_scale.is_stretched(),
+            )
+        };
+        assert_eq!(describe(6000, f64::INFINITY), (2.0, false));
+        assert_eq!(describe(128_000, f64::INFINITY), (42.0, true));
+        assert_eq!(describe(128_000, 0.3 * WINDOW_ROUNDS), (3.0, false));
+    }
 }

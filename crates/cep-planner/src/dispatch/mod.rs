@@ -27,12 +27,16 @@ use crate::state::{Output, State};
 
 /// The number of holders that one step serves at most. It serves half as many receivers.
 const STEP_HOLDER_COUNT: usize = 8;
+/// The number of its versions in which one search of a holder looks for a receiver.
+const HOLDER_VERSION_COUNT: usize = 4;
 /// The number of unsuccessful searches up to which the pause grows: by a round for a receiver, and by
 /// a tenth of one for a holder.
 const MAX_MISS_COUNT: u32 = 3;
+/// In a stretched round, an idle receiver gets no offer after it has declined this many.
+const MAX_DECLINED_OFFER_COUNT: u32 = 2;
 /// The longest pause between two unsuccessful searches, unless that is less than half a round.
 const MAX_RETRY_S: f64 = 2.0;
-/// The limit of the periodic searches of all receivers.
+/// The limit of the periodic searches of all receivers with an assignment, and of all without.
 const MAX_RETRIES_PER_S: f64 = 5000.0;
 
 /// The schedule of one holder's or receiver's searches.
@@ -44,6 +48,8 @@ struct Schedule {
     retry_at: f64,
     /// A relay with free capacity, and a region in which it has needed cells.
     offer: Option<(PeerKey, RegionId)>,
+    /// The offers without an admitted route since its last search.
+    declined_offer_count: u32,
     /// Whether a receiver is queued for a search, and not only for `offer`.
     needs_search: bool,
 }
@@ -57,6 +63,8 @@ pub struct Dispatcher {
     receiver_queue: VecDeque<PeerKey>,
     /// The receivers with assignments from a removed source.
     orphan_queue: VecDeque<PeerKey>,
+    /// The incomplete receivers without an assignment, as of the last tick.
+    idle_count: usize,
     pub outbox: Outbox,
 }
 
@@ -113,6 +121,13 @@ impl Dispatcher {
         self.has_orphans() || !self.holder_queue.is_empty() || !self.receiver_queue.is_empty()
     }
 
+    /// Returns whether the next search of a receiver has been waiting since before `time`.
+    pub fn has_receiver_queued_before(&self, time: f64) -> bool {
+        let is_waiting =
+            |&key| (self.schedules.get(key)).is_none_or(|it| it.queued_at < Some(time));
+        self.receiver_queue.front().is_some_and(is_waiting)
+    }
+
     pub fn queue_holder(&mut self, now: f64, key: PeerKey) {
         if self.schedules[key].queued_at.replace(now).is_none() {
             self.holder_queue.push_back(key);
@@ -149,9 +164,13 @@ impl Dispatcher {
         for key in state.peers.list_holders() {
             self.queue_holder(state.now, key);
         }
+        self.idle_count = 0;
         for (key, request) in state.index.iter() {
-            if request.missing_cell_count > 0
-                && state.now >= self.schedules[key].retry_at
+            if request.missing_cell_count == 0 {
+                continue;
+            }
+            self.idle_count += usize::from(state.assignments[key].assignments.is_empty());
+            if state.now >= self.schedules[key].retry_at
                 && state.network.get_download_meter(key).updated_at
                     <= state.now - get_retry_s(state, key, 1)
             {
@@ -198,10 +217,11 @@ impl Dispatcher {
             return None;
         }
         let is_waiting = |key| self.waiting.contains_key(key);
-        let versions = state.sampler.sample(&state.active_versions, 4).copied();
+        let versions = state.sampler.scan(&state.active_versions);
         let found = versions
-            .into_iter()
-            .find_map(|id| search::search_receivers(state, holder, id, &is_waiting));
+            .filter(|id| state.versions[id].storage.find_share(holder).is_some())
+            .take(state.time_scale.scale_scan(HOLDER_VERSION_COUNT))
+            .find_map(|&id| search::search_receivers(state, holder, id, &is_waiting));
         let schedule = &mut self.schedules[holder];
         let Some((key, draft)) = found else {
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
@@ -217,12 +237,14 @@ impl Dispatcher {
 
     /// Fills a receiver's window, and sends the new assignments.
     fn serve_receiver(&mut self, state: &mut State, key: PeerKey) {
-        if let Some((source, region)) = self.schedules[key].offer.take()
-            && let Some(draft) = search::evaluate_offer(state, key, source, region)
-        {
-            self.issue(state, key, &draft);
+        if let Some((source, region)) = self.schedules[key].offer.take() {
+            match search::evaluate_offer(state, key, source, region) {
+                Some(draft) => self.issue(state, key, &draft),
+                None => self.schedules[key].declined_offer_count += 1,
+            }
         }
         if std::mem::take(&mut self.schedules[key].needs_search) {
+            self.schedules[key].declined_offer_count = 0;
             self.share_late_assignments(state, key);
             while let Some(draft) = search::search_sources(state, key) {
                 self.issue(state, key, &draft);
@@ -240,8 +262,11 @@ impl Dispatcher {
             let schedule = &mut self.schedules[key];
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
             let pause_s = get_retry_s(state, key, schedule.miss_count);
-            schedule.retry_at =
-                state.now + pause_s.max(state.time_scale.active_count as f64 / MAX_RETRIES_PER_S);
+            let peer_count = match state.assignments[key].assignments.is_empty() {
+                true => self.idle_count,
+                false => state.time_scale.active_count,
+            };
+            schedule.retry_at = state.now + pause_s.max(peer_count as f64 / MAX_RETRIES_PER_S);
             state.gates.end_search(state.now, key);
             self.offer_free_slots(state);
         }
@@ -265,7 +290,11 @@ impl Dispatcher {
     /// Sends the commands of a receiver, and lets it get offers if it is short of work.
     fn finish_dispatch(&mut self, state: &mut State, key: PeerKey) {
         let budget = Budget::compute(state, key);
+        let takes_offers = !state.get_time_scale(key).is_stretched()
+            || state.assignments[key].assignments.is_empty()
+                && self.schedules[key].declined_offer_count < MAX_DECLINED_OFFER_COUNT;
         if budget.has_window
+            && takes_offers
             && !state.index[key].open_entries.is_empty()
             && self.schedules[key].queued_at.is_none()
         {

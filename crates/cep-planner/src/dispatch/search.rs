@@ -17,6 +17,8 @@ const VISIT_COUNT: usize = 128;
 const RESULT_COUNT: usize = 3;
 /// The number of one region's waiters that are compared.
 const WAITER_COUNT: usize = 12;
+/// The delay from which an assignment gets a second source, and the same in a stretched round.
+const SHARING_DELAY_ROUNDS: [f64; 2] = [1.0, 4.0];
 
 /// Returns the work after which the search of a receiver ends.
 pub fn get_max_work_count(state: &State) -> usize {
@@ -121,7 +123,9 @@ pub fn search_receivers(
     let regions = state.index.get_regions(id);
     let price = state.network.get_uplink(holder).price;
     let start = state.sampler.draw_index(share.len());
-    let mut ranked: SmallVec<[_; VISIT_COUNT]> = (0..share.len().min(2 * VISIT_COUNT))
+    let mut ranked: SmallVec<[_; VISIT_COUNT]> = (0..share
+        .len()
+        .min(state.time_scale.scale_scan(2 * VISIT_COUNT)))
         .filter_map(|offset| {
             let (id, stored) = share.get((start + offset) % share.len());
             let region = regions[id as usize].as_deref()?;
@@ -180,7 +184,8 @@ fn propose_receiver(
         };
         let budget = Some(Budget::compute(state, waiter.key)).filter(|budget| budget.has_window)?;
         let cells = Some(waiter.cells & cells & !copied).filter(|&cells| cells != 0)?;
-        let surplus = budget.rounds + value - state.get_backlog_rounds(holder, waiter.key);
+        let surplus = budget.rounds + budget.first_copy_rounds * f64::from(is_first) + value
+            - state.get_backlog_rounds(holder, waiter.key);
         let relay_value = match request.role {
             Role::Stage => routing::RECOVERY_BUDGET_ROUNDS,
             Role::Relay if is_shared => 2.0 * f64::from(request.shape.density),
@@ -195,7 +200,13 @@ fn propose_receiver(
             (Member { cells, ..*waiter }, surplus),
         ))
     };
-    let proposals = sample_waiters(state, region, WAITER_COUNT, cells).filter_map(propose);
+    let proposals = sample_waiters(
+        state,
+        region,
+        state.time_scale.scale_scan(WAITER_COUNT),
+        cells,
+    )
+    .filter_map(propose);
     let best = proposals.max_by(|left, right| left.0.total_cmp(&right.0))?;
     Some(best.1)
 }
@@ -207,7 +218,8 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
     let assignment = &account.assignments[position];
     let source = Some(assignment.get_source())
         .filter(|&source| state.now >= assignment.share_at && state.peers.contains(source))?;
-    let is_late = state.now > assignment.due_at + round_s;
+    let delay_rounds = SHARING_DELAY_ROUNDS[usize::from(state.get_time_scale(key).is_stretched())];
+    let is_late = state.now > assignment.due_at + round_s * delay_rounds;
     let budget_rounds = if is_late
         && !state
             .network
@@ -222,7 +234,8 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
         let own_s = account.assigned_bytes as f64 / state.network.get_download_rate(key);
         let is_last = state.index[key].open_entries.is_empty()
             && state.now > assignment.issued_at + round_s / 2.0;
-        Some(source_s / round_s - 1.0).filter(|_| is_last && own_s + round_s / 2.0 < source_s)?
+        Some(source_s / round_s - delay_rounds)
+            .filter(|_| is_last && own_s + round_s / 2.0 < source_s)?
     };
     let later = &account.assignments[position + 1..];
     let unshared = assignment.pieces.iter().map(|piece| {

@@ -20,7 +20,7 @@ use crate::storage::{ClassCells, Storage};
 /// The number of regions, classes or edges that one step visits.
 const STEP_VISIT_COUNT: usize = 10_000;
 /// The pause after a solve per step that it took, if that exceeds two rounds.
-const PAUSE_S_PER_STEP: f64 = 0.02;
+pub const PAUSE_S_PER_STEP: f64 = 0.02;
 
 /// What a solve reads.
 pub struct Inputs<'a> {
@@ -59,10 +59,12 @@ impl FirstCopies {
         Some((&plan.solver, *plan.holder_indexes.get(&holder)?))
     }
 
-    /// Returns the bytes of first copies that `holder` has left to send.
-    pub fn get_load(&self, holder: PeerKey) -> u64 {
-        self.find_holder(holder)
-            .map_or(0, |(solver, index)| solver.get_load(index))
+    /// Iterates over the holders, each with the bytes of first copies that it has left to send.
+    pub fn iter_loads(&self) -> impl Iterator<Item = (PeerKey, u64)> {
+        self.plan.iter().flat_map(|plan| {
+            let holders = plan.holder_indexes.iter();
+            holders.map(|(&holder, &index)| (holder, plan.solver.get_load(index)))
+        })
     }
 
     /// Returns the cells of those `parts` that the flow does not give to other holders only.

@@ -230,6 +230,7 @@ impl DemandIndex {
             None => request.entries.push(Entry::new(region)),
         }
         request.entry_indexes.insert(region, index);
+        request.stored_revision.set(None);
         if missing == 0 {
             request.complete_entries.push_back(index);
         }

@@ -86,6 +86,8 @@ pub struct Request {
     /// Set for an ordered stream.
     pub window: Option<Box<StreamWindow>>,
     pub missing_cell_count: u64,
+    /// The revision of the storage at which every missing cell of `entries` had a holder.
+    pub stored_revision: Cell<Option<u64>>,
     pub entries: Vec<Entry>,
     /// The entries that have needed cells, in any order.
     pub open_entries: Vec<EntryIndex>,
@@ -110,6 +112,7 @@ impl Request {
             shape: Shape::default(),
             window: None,
             missing_cell_count: 0,
+            stored_revision: Cell::new(None),
             entries: Vec::new(),
             open_entries: Vec::new(),
             entry_indexes: EntryIndexes::default(),

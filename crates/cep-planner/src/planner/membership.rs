@@ -206,11 +206,12 @@ impl Planner {
     }
 
     fn remove_key(&mut self, key: PeerKey) {
+        let mut stages = Vec::new();
         if self.state.index.get(key).is_none() {
             let caches = Vec::from_iter(self.state.caches.iter_caches(key));
             caches.into_iter().for_each(|cache| self.remove_key(cache));
+            stages = self.stages.remove(|stage| stage.holder == key);
         }
-        let stages = self.stages.remove(|stage| stage.holder == key);
         for key in stages.iter().filter_map(|stage| stage.peer).chain([key]) {
             self.dispatcher.remove_peer(&mut self.state, key);
             self.held_bytes.remove(key);

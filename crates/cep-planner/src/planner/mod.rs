@@ -24,6 +24,14 @@ pub use status::Throughput;
 
 /// The interval of the periodic work, unless that is more than half a round or less than 1/16.
 const TICK_S: f64 = 0.1;
+/// The least interval of the periodic work per peer, which is about 20 times what a peer costs it.
+const MIN_TICK_S_PER_PEER: f64 = 1e-5;
+/// The number of versions for which one tick starts stages.
+const STAGED_VERSION_COUNT: usize = 4;
+/// The steps of the flows that may run without a pause, for all versions together.
+const FLOW_BURST_STEP_COUNT: f64 = 100.0;
+/// The longest time for which a search waits until all demand has been indexed.
+const MAX_INDEXING_DELAY_S: f64 = 0.25;
 /// The number of a receiver's first lost segments for which it waits at detached nodes.
 const MAX_SCANNED_SEGMENT_COUNT: usize = 1024;
 
@@ -51,6 +59,10 @@ pub struct Planner {
     held_bytes: SecondaryMap<PeerKey, u64>,
     index_queue: VecDeque<PeerKey>,
     flow_queue: VecDeque<VersionId>,
+    /// The index of the active version for which stages were last started.
+    staged_index: usize,
+    /// The time from which the flows may run their next step.
+    flow_step_at: f64,
     next_tick_at: Option<Duration>,
     /// The requests that have joined since the last tick, and those of them that are not small.
     joined_count: usize,
@@ -72,6 +84,8 @@ impl Planner {
             held_bytes: SecondaryMap::new(),
             index_queue: VecDeque::new(),
             flow_queue: VecDeque::new(),
+            staged_index: 0,
+            flow_step_at: f64::NEG_INFINITY,
             next_tick_at: None,
             joined_count: 0,
             joined_bulk_count: 0,
@@ -99,13 +113,15 @@ impl Planner {
                 self.queue_receiver(key);
             }
             // Idle workers repeat their snapshots, so an overloaded leader never ends its indexing.
-            if indexed.is_none() || is_tick {
+            let deadline = self.state.now - MAX_INDEXING_DELAY_S;
+            if indexed.is_none() || is_tick || self.dispatcher.has_receiver_queued_before(deadline)
+            {
                 self.run_flow_step();
                 self.index_queue
                     .extend(self.dispatcher.run_step(&mut self.state));
             }
         }
-        self.dispatcher.has_work() || self.is_indexing() || !self.flow_queue.is_empty()
+        self.dispatcher.has_work() || self.is_indexing() || self.has_flow_step()
     }
 
     /// Returns the next command and its recipient.
@@ -139,6 +155,9 @@ impl Planner {
 
     /// Lets `peer` wait for the throttled nodes that are detached, and store lost cells that it may pull now.
     pub fn update_direct_slots(&mut self, now: Duration, peer: PeerId) {
+        if !self.state.gates.has_throttles() {
+            return;
+        }
         let Some(key) = self.find_receiver(peer) else {
             return;
         };
@@ -158,6 +177,9 @@ impl Planner {
 
     /// Returns the nodes whose receivers are limited, and whether `peer` is one of those.
     pub fn list_throttled(&self, now: Duration, peer: PeerId) -> Vec<ThrottledSource> {
+        if !self.state.gates.has_throttles() {
+            return Vec::new();
+        }
         let list = |key| self.state.list_throttled(now.as_secs_f64(), key);
         self.find_receiver(peer).map(list).unwrap_or_default()
     }
@@ -200,7 +222,7 @@ impl Planner {
         let changes = state.gates.update_throttles(state.now);
         self.dispatcher.apply_slot_changes(state, changes);
         self.dispatcher.offer_free_slots(state);
-        for id in state.active_versions.clone() {
+        for &id in &state.active_versions {
             let get_rate = |holder| state.network.get_uplink(holder).bytes_per_s;
             if state.settings.first_copy_flow
                 && let Some(version) = state.versions.get_mut(&id)
@@ -210,7 +232,11 @@ impl Planner {
             {
                 self.flow_queue.push_back(id);
             }
-            if state.settings.staging && is_stable {
+        }
+        if state.settings.staging && is_stable {
+            for _ in 0..state.active_versions.len().min(STAGED_VERSION_COUNT) {
+                self.staged_index = (self.staged_index + 1) % state.active_versions.len();
+                let id = state.active_versions[self.staged_index];
                 self.stages.stage_hot_cells(state, id);
             }
         }
@@ -223,13 +249,23 @@ impl Planner {
         }
         let interval_s = TICK_S
             .clamp(state.periodic_round_s / 16.0, state.periodic_round_s / 2.0)
-            .max(TICK_S / 100.0);
+            .max(TICK_S / 100.0)
+            .max(MIN_TICK_S_PER_PEER * state.histories.len() as f64);
         self.next_tick_at = (is_active || !self.stages.is_empty())
             .then(|| now + Duration::from_secs_f64(interval_s));
     }
 
+    fn has_flow_step(&self) -> bool {
+        !self.flow_queue.is_empty() && self.flow_step_at <= self.state.now
+    }
+
     fn run_flow_step(&mut self) {
+        if !self.has_flow_step() {
+            return;
+        }
         let state = &mut self.state;
+        let earliest = state.now - FLOW_BURST_STEP_COUNT * flow::PAUSE_S_PER_STEP;
+        self.flow_step_at = self.flow_step_at.max(earliest) + flow::PAUSE_S_PER_STEP;
         if let Some(id) = self.flow_queue.pop_front()
             && let Some(version) = state.versions.get_mut(&id)
         {
@@ -244,7 +280,7 @@ impl Planner {
                 .first_copies
                 .run_step(state.now, state.periodic_round_s, &inputs)
             {
-                self.flow_queue.push_back(id);
+                self.flow_queue.push_front(id);
             }
         }
     }

@@ -41,17 +41,20 @@ impl Planner {
         let Some(key) = self.find_receiver(peer) else {
             return RangeSet::new();
         };
-        let version = self.state.get_version(key);
-        let entries = self.state.index[key]
-            .entries
-            .iter()
-            .filter(|entry| entry.missing != 0);
-        cells::collect_cells(entries.map(|entry| {
+        let (version, request) = (self.state.get_version(key), &self.state.index[key]);
+        let revision = Some(version.storage.revision);
+        if request.stored_revision.get() == revision {
+            return RangeSet::new();
+        }
+        let entries = request.entries.iter().filter(|entry| entry.missing != 0);
+        let lost = cells::collect_cells(entries.map(|entry| {
             (
                 entry.region,
                 entry.missing & !version.get_stored_cells(entry.region),
             )
-        }))
+        }));
+        (request.stored_revision).set(revision.filter(|_| lost.is_empty()));
+        lost
     }
 
     /// Returns whether some of the `missing` cells of a receiver have no attached holder, and no relay

@@ -3,6 +3,9 @@
 //! The budget falls with the receiver's *lead*: the time for which its assigned work lasts at the
 //! rate that it needs to finish with the job. At a saturated source all receivers therefore have the
 //! same lead, and shares in proportion to their remaining bytes, whatever their links are.
+//!
+//! In a stretched round, a receiver usually has one large assignment, and waits in the queue of its
+//! holder: to wait at the leader would cost further searches. Its first one is small, so that all fit.
 
 use crate::index::Role;
 use crate::peers::PeerKey;
@@ -22,6 +25,9 @@ pub const REPLACEMENT_BUDGET_ROUNDS: f64 = 3.5;
 /// The budget for cells that only relays have, or whose source has failed. Without a limit, the
 /// only remaining source would get every receiver, and serve none.
 pub const RECOVERY_BUDGET_ROUNDS: f64 = 8.0;
+/// The further budget of an idle receiver for a first copy in a stretched round, and that of a new one.
+/// The rates of the holders are not known when the first requests arrive.
+const FIRST_COPY_ROUNDS: [f64; 2] = [4.0, 100.0];
 /// The size up to which a request is small.
 const SMALL_REQUEST_BYTES: f64 = 131_072.0;
 /// The limit of the assignments of one receiver.
@@ -33,6 +39,10 @@ pub struct Budget {
     pub rounds: f64,
     /// Whether the receiver takes further work.
     pub has_window: bool,
+    /// The time that its next assignment takes on the slowest link.
+    pub assignment_s: f64,
+    /// The further cost that it admits for a first copy.
+    pub first_copy_rounds: f64,
     /// Whether the request passes every queue.
     pub is_small: bool,
 }
@@ -72,7 +82,7 @@ impl Budget {
             + (idle_rounds / MAX_LEAD_ROUNDS - 1.0).max(0.0);
         // The end of the window admits few routes, so a loaded leader does not search there.
         let min_free_share = (time_scale.get_load_factor() - 1.0) / 8.0;
-        Self {
+        let mut budget = Self {
             rounds: if is_small {
                 RECOVERY_BUDGET_ROUNDS * rounds
             } else {
@@ -80,7 +90,24 @@ impl Budget {
             },
             has_window: account.assignments.len() < MAX_ASSIGNMENT_COUNT
                 && (is_small || free_share > min_free_share || assigned_rounds < MIN_WINDOW_ROUNDS),
+            assignment_s: time_scale.get_assignment_s(),
+            first_copy_rounds: 0.0,
             is_small,
+        };
+        if time_scale.is_stretched() && !is_small && !is_stage {
+            let (stretch_factor, is_idle) =
+                (time_scale.stretch_factor, account.assignments.is_empty());
+            let missing_rounds = request.get_missing_bytes() / rate / time_scale.round_s;
+            budget.has_window &= free_share > 1.0 - 1.0 / stretch_factor
+                || missing_rounds < MIN_WINDOW_ROUNDS / stretch_factor;
+            let is_new = state.network.get_download_meter(key).peak_bytes_per_s == 0.0;
+            if is_new {
+                budget.assignment_s /= stretch_factor;
+            }
+            if is_idle {
+                budget.first_copy_rounds = FIRST_COPY_ROUNDS[usize::from(is_new)];
+            }
         }
+        budget
     }
 }

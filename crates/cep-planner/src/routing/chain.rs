@@ -64,7 +64,8 @@ fn has_free_holder(router: &Router<'_>, region: (RegionId, &Region), cells: Cell
         let get_value = || get_first_copy_value(router.version, region, cells, uplink.price);
         (replica.intact | replica.damaged) & cells != 0
             && router.request_slot(replica.holder)
-            && backlog_rounds - get_value().max(0.0) < router.budget.rounds
+            && backlog_rounds - get_value().max(0.0)
+                < router.budget.rounds + router.budget.first_copy_rounds
     })
 }
 

@@ -200,11 +200,16 @@ impl Collector<'_> {
                     if let Some(relay) = self.find_relay(peer) {
                         self.add_relay(&relay, false, false);
                     }
+                    // The nearest relays that it may compare have all cells.
+                    let (quota, copies) = (self.quotas.last(), self.result.copies.last());
+                    if quota == Some(&0) && copies.is_some_and(|it| self.cells & !it.whole == 0) {
+                        break;
+                    }
                 }
                 max_depth = depth;
                 break;
             }
-            scan_count = scan_count.max(2 * SCAN_COUNT);
+            scan_count = scan_count.max(time_scale.scale_lookups(2 * SCAN_COUNT));
         }
         let source = source.and_then(|source| state.index.get(source));
         let needs_relays = source.is_none_or(|relay| !relay.shape.is_dense());

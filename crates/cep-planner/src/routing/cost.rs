@@ -16,6 +16,8 @@ use crate::version::Version;
 const CONNECTION_ROUNDS: f64 = 0.6;
 /// The preference for each halving of a cell's copies.
 const RARITY_ROUNDS: f64 = 0.3;
+/// The preference for a whole assignment over a tiny one, and the same in a stretched round.
+const FRAGMENT_ROUNDS: [f64; 2] = [0.5, 4.0];
 /// The highest price of a path without locations.
 const MAX_PATH_PRICE: f64 = 3.0;
 /// The share of a holder's price that a first copy pays if the flow gives it to another holder.
@@ -139,11 +141,13 @@ impl Step<'_> {
         let parallel = queue
             .iter()
             .filter(|active| active.get_source() == source.key);
+        let fragment_rounds = FRAGMENT_ROUNDS[usize::from(router.time_scale.is_stretched())];
         let score = delay_rounds
             + CONNECTION_ROUNDS * (f64::from(!is_connected) + parallel.count() as f64)
             + RARITY_ROUNDS * copy_share.log2()
-            + (1.0 - get_share(covered) / get_share(points) + fragment_share / 2.0)
+            + (1.0 - get_share(covered) / get_share(points) + fragment_share * fragment_rounds)
             + RECOVERY_BUDGET_ROUNDS * f64::from(source.is_suspect);
+        cost -= router.budget.first_copy_rounds * (1.0 - duplicate_share) * f64::from(is_holder);
         let leg = Leg {
             source: source.key,
             is_holder,

@@ -11,6 +11,8 @@ use crate::index::EntryIndex;
 
 /// The number of entries on each side in which a route that is too small looks for cells.
 const MAX_EXTENSION_COUNT: usize = 32;
+/// The number of a region's relays among which it looks for nearer ones.
+const MAX_SCAN_COUNT: usize = 512;
 /// The limit of the holders that follow the last relay.
 const MAX_FALLBACK_COUNT: usize = 3;
 
@@ -51,7 +53,7 @@ pub fn extend_route(
                 cells &= select_similar_cells(router, leg, (id, cells), copy_count);
             }
         }
-        if cells != 0 {
+        if cells != 0 && !router.time_scale.is_stretched() {
             cells &= !select_nearer_cells(router, route, id, cells);
         }
         let cells = cells::take_cells(cells, 0, router.count_cells(free_bytes));
@@ -131,7 +133,9 @@ fn select_nearer_cells(
         found.is_some_and(|(_, entry)| entry.get_offered() & route.cells != 0)
     };
     let (relays, mut nearer) = (&router.get_region(id).relays, 0);
-    for relay in relays.workers.iter().chain(&relays.stages) {
+    let scan_count = router.time_scale.scale_lookups(MAX_SCAN_COUNT);
+    let workers = relays.workers.iter();
+    for relay in workers.take(scan_count).chain(&relays.stages) {
         let is_offered = relay.cells & cells != 0 && is_nearer(relay.key);
         if is_offered && (relay.is_dense || !is_known(relay.key)) {
             nearer |= relay.cells;

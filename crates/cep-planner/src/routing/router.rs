@@ -26,7 +26,8 @@ pub const MAX_WAIT_S: f64 = 5.0;
 /// Returns whether an assignment has enough blocks to be pipelined, and is short enough for a child
 /// to wait for it. An overloaded leader never turns it on, since its searches cost more.
 pub fn allows_cut_through(state: &State, key: PeerKey) -> bool {
-    let assignment_s = state.get_time_scale(key).get_assignment_s();
+    let time_scale = state.get_time_scale(key);
+    let assignment_s = time_scale.get_assignment_s() / time_scale.stretch_factor;
     let byte_count =
         assignment_s * state.network.worker_bytes_per_s / state.time_scale.overload_factor;
     byte_count >= state.settings.cut_through_blocks * GROUP_BYTES as f64
@@ -118,7 +119,7 @@ impl<'a> Router<'a> {
         }
         let upload_rate = self.network.get_uplink(source).bytes_per_s;
         let rate = self.network.get_download_rate(self.key).min(upload_rate);
-        rate * self.time_scale.get_assignment_s()
+        rate * self.budget.assignment_s
     }
 
     pub fn count_cells(&self, byte_count: f64) -> u32 {

@@ -7,7 +7,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_layout::{CellId, Location, NodeId, RangeSet, RequestId, VersionId};
-use cep_messages::dispatch::{Assignment, Holdings, Source, WorkerCommand, WorkerReport};
+use cep_messages::dispatch::{
+    Assignment, AssignmentId, Holdings, Source, WorkerCommand, WorkerReport,
+};
 use cep_messages::session::{
     AgentRegistration, HolderRegistration, HolderReport, Registration, Report, WorkerRegistration,
 };
@@ -15,7 +17,7 @@ use cep_messages::share::JobName;
 use rayon::prelude::*;
 
 use super::Arguments;
-use super::links::{self, Links};
+use super::links::{self, FairQueue, Links};
 use super::measurements::Measurements;
 use super::task::Task;
 use super::workload::Site;
@@ -51,6 +53,7 @@ pub enum Event {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
     Task(PeerIndex),
+    Holder(PeerIndex),
     Load,
     KillMachines,
     RestartHolder(PeerIndex),
@@ -76,6 +79,8 @@ pub struct Fleet<'a> {
     versions: Vec<VersionId>,
     holdings: Vec<Vec<Holdings>>,
     links: Links,
+    /// The assignments that wait at each holder, with their tasks.
+    queues: Vec<FairQueue<(AssignmentId, PeerIndex)>>,
     processes: Vec<Process>,
     /// The state of each receiver.
     tasks: Vec<Task>,
@@ -118,6 +123,7 @@ impl<'a> Fleet<'a> {
             versions,
             holdings,
             links: Links::new(arguments.holders + arguments.hosts),
+            queues: vec![FairQueue::new(); arguments.holders],
             processes,
             tasks: tasks.collect(),
             timers: BinaryHeap::new(),
@@ -267,7 +273,7 @@ impl<'a> Fleet<'a> {
                 self.measurements.report_interval = task.report_interval;
                 revocations.iter().for_each(|it| task.revoke_cells(it));
                 for assignment in assignments {
-                    self.start_assignment(now, peer, assignment);
+                    self.add_assignment(now, peer, assignment);
                 }
             }
             Event::Command(_) => return,
@@ -275,26 +281,86 @@ impl<'a> Fleet<'a> {
         self.update_task(now, peer);
     }
 
-    fn start_assignment(&mut self, now: Duration, peer: PeerIndex, mut assignment: Assignment) {
-        let (holder_count, machine) = (self.arguments.holders, self.get_machine(peer));
-        let (task, orphans) = (
-            &self.tasks[peer - holder_count],
-            &mut self.processes[peer].orphans,
-        );
+    fn add_assignment(&mut self, now: Duration, peer: PeerIndex, assignment: Assignment) {
+        let (id, source) = (assignment.id, self.find_peer(&assignment.source));
+        let orphans = &mut self.processes[peer].orphans;
         for (_, killed_at) in orphans.extract_if(.., |it| it.0.intersects(&assignment.cells)) {
             self.measurements.reassignment_delays.push(now - killed_at);
         }
-        assignment.cells = assignment.cells.intersect(&task.missing);
-        // Two sources of the same cells share the work.
-        let is_shared = task.get_arrival_time(&assignment.cells) > Duration::ZERO;
+        let index = peer - self.arguments.holders;
+        let task = &mut self.tasks[index];
         let byte_count = assignment.cells.count() as f64 * task.cell_bytes;
-        let mut remaining_bytes = byte_count / [1.0, 2.0][usize::from(is_shared)];
-        let (first, mut sent_at) = (self.find_peer(&assignment.source), now);
-        let source_count = 1 + assignment.fallbacks.len();
+        task.add_transfer(assignment);
+        if !self.processes[source].is_running {
+            task.fail_transfers(|assignment| assignment.id == id);
+            return;
+        }
+        self.processes[source].children.push(peer);
+        if let Some(queue) = self.queues.get_mut(source) {
+            if queue.is_empty() {
+                self.timers.push(Reverse((now, Timer::Holder(source))));
+            }
+            queue.push(
+                self.site.receivers[index].job,
+                byte_count as u64,
+                (id, peer),
+            );
+        } else {
+            self.start_relayed_transfers(now, vec![(source, peer)]);
+        }
+    }
+
+    /// Starts the next transfers of `holder` while its uplink is idle.
+    fn serve_queue(&mut self, now: Duration, holder: PeerIndex) {
+        while self.links.uplinks[holder].idle_at <= now
+            && let Some((id, peer)) = self.queues[holder].pop()
+        {
+            let mut transfers = self.tasks[peer - self.arguments.holders].transfers.iter();
+            if let Some(position) = transfers.position(|it| it.assignment.id == id) {
+                let children = self.start_transfer(now, peer, position);
+                self.start_relayed_transfers(now, children);
+            }
+        }
+        if !self.queues[holder].is_empty() {
+            let time = self.links.uplinks[holder].idle_at;
+            self.timers.push(Reverse((time, Timer::Holder(holder))));
+        }
+    }
+
+    /// Starts the waiting transfers between `pairs` of a relay and a task whose cells are under way,
+    /// and those that wait for them.
+    fn start_relayed_transfers(&mut self, now: Duration, mut pairs: Vec<(PeerIndex, PeerIndex)>) {
+        let holder_count = self.arguments.holders;
+        while let Some((relay, peer)) = pairs.pop() {
+            for position in 0..self.tasks[peer - holder_count].transfers.len() {
+                let transfer = &self.tasks[peer - holder_count].transfers[position];
+                if transfer.ends_at == Duration::MAX
+                    && self.find_peer(&transfer.assignment.source) == relay
+                    && self.tasks[relay - holder_count].get_arrival_time(&transfer.assignment.cells)
+                        < Duration::MAX
+                {
+                    pairs.extend(self.start_transfer(now, peer, position));
+                }
+            }
+        }
+    }
+
+    /// Reserves the links of a transfer. Returns the pairs of `peer` and its children.
+    fn start_transfer(
+        &mut self,
+        now: Duration,
+        peer: PeerIndex,
+        position: usize,
+    ) -> Vec<(PeerIndex, PeerIndex)> {
+        let (holder_count, machine) = (self.arguments.holders, self.get_machine(peer));
+        let task = &self.tasks[peer - holder_count];
+        let assignment = task.transfers[position].assignment.clone();
+        let byte_count = task.select_missing(&assignment.cells).count() as f64 * task.cell_bytes;
+        let (mut remaining_bytes, mut sent_at) = (byte_count, now);
         let sources = std::iter::once(&assignment.source).chain(&assignment.fallbacks);
-        for (position, source) in sources.enumerate() {
+        for (leg, source) in sources.enumerate() {
             let source = self.find_peer(source);
-            let sent_bytes = match position + 1 == source_count {
+            let sent_bytes = match leg == assignment.fallbacks.len() {
                 true => remaining_bytes,
                 false => remaining_bytes * self.estimate_coverage(peer, source, &assignment.cells),
             };
@@ -302,19 +368,17 @@ impl<'a> Fleet<'a> {
                 let path = (self.get_machine(source), machine);
                 sent_at = sent_at.max(self.links.reserve_path(now, path, sent_bytes));
                 if let Some(relay) = source.checked_sub(holder_count) {
-                    sent_at = sent_at.max(self.tasks[relay].get_arrival_time(&assignment.cells));
+                    let received_at = self.tasks[relay].get_arrival_time(&assignment.cells);
+                    sent_at = sent_at.max(received_at * u32::from(leg == 0));
                     self.tasks[relay].upload.sent_bytes += sent_bytes as u64;
                 }
             }
             remaining_bytes -= sent_bytes;
         }
-        let (id, task) = (assignment.id, &mut self.tasks[peer - holder_count]);
-        task.start_transfer(now, assignment, byte_count, sent_at);
-        if self.processes[first].is_running {
-            self.processes[first].children.push(peer);
-        } else {
-            task.fail_transfers(|assignment| assignment.id == id);
-        }
+        self.tasks[peer - holder_count].start_transfer(now, position, byte_count, sent_at);
+        self.set_task_timer(now, peer);
+        let children = self.processes[peer].children.iter();
+        children.map(|&child| (peer, child)).collect()
     }
 
     /// Returns the share of the bytes of `peer` in the middle one of `cells` that `source` has.
@@ -334,7 +398,19 @@ impl<'a> Fleet<'a> {
     /// Lets a task receive and report, and sets its timer.
     fn update_task(&mut self, now: Duration, peer: PeerIndex) {
         let index = peer - self.arguments.holders;
+        let transfer_count = self.tasks[index].transfers.len();
         self.tasks[index].receive_cells(now);
+        if self.tasks[index].transfers.len() < transfer_count {
+            let mut children = std::mem::take(&mut self.processes[peer].children);
+            let address = self.get_address(peer);
+            children.retain(|child| {
+                let mut transfers = self.tasks[child - self.arguments.holders].transfers.iter();
+                transfers.any(|it| Some(it.assignment.source.address) == address)
+            });
+            let pairs = children.iter().map(|&child| (peer, child)).collect();
+            self.processes[peer].children = children;
+            self.start_relayed_transfers(now, pairs);
+        }
         while self.processes[peer].is_attached
             && let Some(report) = self.tasks[index].poll_report(now)
         {
@@ -353,7 +429,12 @@ impl<'a> Fleet<'a> {
         if self.tasks[index].missing.is_empty() && !self.processes[peer].is_complete {
             self.complete_receiver(now, peer);
         }
-        let (task, process) = (&self.tasks[index], &mut self.processes[peer]);
+        self.set_task_timer(now, peer);
+    }
+
+    fn set_task_timer(&mut self, now: Duration, peer: PeerIndex) {
+        let task = &self.tasks[peer - self.arguments.holders];
+        let process = &mut self.processes[peer];
         if let Some(time) = task.poll_timeout(now, process.is_attached)
             && process.timer.is_none_or(|timer| time < timer)
         {
@@ -396,6 +477,10 @@ impl<'a> Fleet<'a> {
         let process = &mut self.processes[peer];
         (process.is_running, process.is_attached) = (false, false);
         self.actions.push_back(Action::Close(peer));
+        let index = peer.checked_sub(self.arguments.holders);
+        if let Some(task) = index.and_then(|index| self.tasks.get_mut(index)) {
+            task.transfers.clear();
+        }
         let address = self.get_address(peer);
         for child in std::mem::take(&mut self.processes[peer].children) {
             let index = child - self.arguments.holders;
@@ -444,6 +529,7 @@ impl<'a> Fleet<'a> {
                     self.update_task(now, peer);
                 }
             }
+            Timer::Holder(holder) => self.serve_queue(now, holder),
             Timer::Load => {
                 for peer in (0..self.arguments.holders).filter(|&it| self.processes[it].is_attached)
                 {

@@ -1,5 +1,8 @@
-//! The machines and their links. Every link carries whole transfers, first come, first served.
+//! The machines and their links. A link carries whole transfers, first come, first served. The transfers
+//! of a holder first wait in its fair queue.
 
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -35,6 +38,42 @@ impl Link {
             sent_bytes: (busy_time.as_secs_f64() * MACHINE_BYTES_PER_S) as u64,
             busy_ms: busy_time.as_millis() as u64,
         }
+    }
+}
+
+/// Start-time fair queueing between jobs.
+#[derive(Clone)]
+pub struct FairQueue<T> {
+    items: BinaryHeap<Reverse<(u64, T)>>,
+    /// The start tag of the last removed item, and the finish tag of each job's last item.
+    virtual_time: u64,
+    finish_tags: HashMap<usize, u64>,
+}
+
+impl<T: Ord> FairQueue<T> {
+    pub fn new() -> Self {
+        Self {
+            items: BinaryHeap::new(),
+            virtual_time: 0,
+            finish_tags: HashMap::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn push(&mut self, job: usize, byte_count: u64, item: T) {
+        let finish_tag = self.finish_tags.entry(job).or_default();
+        let start_tag = self.virtual_time.max(*finish_tag);
+        *finish_tag = start_tag + byte_count;
+        self.items.push(Reverse((start_tag, item)));
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let Reverse((start_tag, item)) = self.items.pop()?;
+        self.virtual_time = start_tag;
+        Some(item)
     }
 }
 

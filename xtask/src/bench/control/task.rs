@@ -14,7 +14,8 @@ use super::links::Link;
 const URGENT_INTERVAL: Duration = Duration::from_millis(10);
 const SNAPSHOT_INTERVALS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(12)];
 
-/// An assignment whose cells arrive in ascending order between two times.
+/// An assignment whose cells arrive in ascending order between two times. Those are
+/// [`Duration::MAX`] while it waits for its source.
 pub struct Transfer {
     /// Has only the cells that have not arrived.
     pub assignment: Assignment,
@@ -26,6 +27,7 @@ pub struct Transfer {
 pub struct Task {
     pub missing: RangeSet,
     held: RangeSet,
+    held_count: u64,
     pub cell_bytes: f64,
     pub transfers: Vec<Transfer>,
     last_assignment: Option<AssignmentId>,
@@ -51,6 +53,7 @@ impl Task {
             cell_bytes: byte_count as f64 / missing.count().max(1) as f64,
             missing,
             held: RangeSet::new(),
+            held_count: 0,
             transfers: Vec::new(),
             last_assignment: None,
             cpu: Link::default(),
@@ -67,31 +70,49 @@ impl Task {
         }
     }
 
-    /// Returns the time at which it has those of `cells` that it is receiving.
+    /// Returns the time at which it has the first and the last of `cells`, if it is receiving them.
     pub fn get_arrival_time(&self, cells: &RangeSet) -> Duration {
-        let transfers = self.transfers.iter();
-        let transfers = transfers.filter(|transfer| transfer.assignment.cells.intersects(cells));
+        let ends = cells.bounds().map(|it| [it.start, it.end - 1]);
+        let has_end = |cells: &RangeSet| ends.iter().flatten().any(|&cell| cells.contains(cell));
+        let transfers = (self.transfers.iter()).filter(|it| has_end(&it.assignment.cells));
         let ends = transfers.map(|transfer| transfer.ends_at);
         ends.max().unwrap_or_default()
     }
 
-    /// Adds an assignment of `byte_count` bytes, which its links deliver by `sent_at`.
-    pub fn start_transfer(
-        &mut self,
-        now: Duration,
-        assignment: Assignment,
-        byte_count: f64,
-        sent_at: Duration,
-    ) {
-        let duration_s = byte_count / self.bytes_per_s as f64;
-        let ends_at = sent_at.max(self.cpu.reserve(now, duration_s));
+    pub fn add_transfer(&mut self, mut assignment: Assignment) {
+        assignment.cells = self.select_missing(&assignment.cells);
         self.last_assignment = Some(assignment.id);
         self.transfers.push(Transfer {
             assignment,
-            starts_at: ends_at.saturating_sub(Duration::from_secs_f64(duration_s)),
-            ends_at,
-            source_bytes: byte_count as u64,
+            starts_at: Duration::MAX,
+            ends_at: Duration::MAX,
+            source_bytes: 0,
         });
+    }
+
+    /// Returns the intersection with the missing cells, in a time that does not grow with those.
+    pub fn select_missing(&self, cells: &RangeSet) -> RangeSet {
+        (cells
+            .iter()
+            .flat_map(|range| self.missing.iter_within(range)))
+        .collect()
+    }
+
+    /// Starts the transfer at `position`, whose `byte_count` bytes its links deliver by `sent_at`.
+    pub fn start_transfer(
+        &mut self,
+        now: Duration,
+        position: usize,
+        byte_count: f64,
+        sent_at: Duration,
+    ) {
+        let (transfer, duration_s) = (
+            &mut self.transfers[position],
+            byte_count / self.bytes_per_s as f64,
+        );
+        transfer.ends_at = sent_at.max(self.cpu.reserve(now, duration_s));
+        transfer.starts_at = (transfer.ends_at).saturating_sub(Duration::from_secs_f64(duration_s));
+        transfer.source_bytes = byte_count as u64;
     }
 
     pub fn revoke_cells(&mut self, revocation: &Revocation) {
@@ -136,18 +157,20 @@ impl Task {
                 }
                 remaining_count -= range.end - range.start;
             }
-            let arrived = cells.clip(0..end).intersect(&self.missing);
-            cells.remove(0..end);
+            let ranges = cells.iter_within(0..end);
+            let arrived = RangeSet::from_iter(ranges.flat_map(|it| self.missing.iter_within(it)));
             if !arrived.is_empty() {
+                self.held_count += arrived.count();
                 self.missing = self.missing.subtract(&arrived);
                 self.held = self.held.union(&arrived);
                 self.progress.completed_cells = self.progress.completed_cells.union(&arrived);
             }
+            cells.remove(0..end);
         }
         self.received_bytes.record_value(now, self.get_held_bytes());
         let result_count = self.progress.ended_assignments.len();
         let ended = (self.transfers).extract_if(.., |transfer| {
-            !transfer.assignment.cells.intersects(&self.missing)
+            !(transfer.assignment.cells.iter()).any(|range| self.missing.overlaps(&range))
         });
         (self.progress.ended_assignments).extend(ended.map(|transfer| AssignmentResult {
             id: transfer.assignment.id,
@@ -163,7 +186,7 @@ impl Task {
     }
 
     fn get_held_bytes(&self) -> u64 {
-        (self.held.count() as f64 * self.cell_bytes) as u64
+        (self.held_count as f64 * self.cell_bytes) as u64
     }
 
     /// Returns the first report of a session.
@@ -240,7 +263,10 @@ impl Task {
     /// Returns the time at which cells arrive or, if it `is_attached`, a report is due.
     pub fn poll_timeout(&self, now: Duration, is_attached: bool) -> Option<Duration> {
         let step = self.report_interval.min(DOWNLOAD_REPORT_INTERVAL);
-        let arrivals = self.transfers.iter();
+        let arrivals = self
+            .transfers
+            .iter()
+            .filter(|it| it.ends_at < Duration::MAX);
         let arrivals = arrivals.map(|it| it.ends_at.min(it.starts_at.max(now) + step));
         let reports = [
             self.get_progress_time(),

@@ -32,9 +32,9 @@ for rank in range(1, job_count):
     share = lambda end: round((task_count - task_count // 2) * sum(1 / r for r in range(1, end)) / total)
     tasks = share(rank + 1) - share(rank)
     kind = ('basins', 'disjoint', 'hotspot')[rank % 3]
-    fields = {'basins': 64 + tasks, 'disjoint': 4 * tasks + 8, 'hotspot': 512}[kind]
+    fields = 4 * tasks + 8 if kind == 'disjoint' else max(2100, tasks)
     if tasks:
-        jobs.append(build(kind, tasks, max(3, min(fields // 16, holder_count)), fields, 1000 * seed + rank))
+        jobs.append(build(kind, tasks, max(3, min(fields // (16 if kind == 'disjoint' else 64), holder_count)), fields, 1000 * seed + rank))
 json.dump(jobs, sys.stdout)
 ";
 
