@@ -100,6 +100,7 @@ impl CredentialClock {
 #[cfg(test)]
 mod tests {
     use cep_messages::revocation::REVOCATION_TIME_OFFSET;
+    use cep_messages::share::DEFAULT_WEIGHT;
 
     use super::*;
     use crate::Role;
@@ -115,8 +116,14 @@ mod tests {
         let clock = CredentialClock::new(&path, "alice").unwrap();
         let get_issue_time = || {
             let time = clock.read_time().unwrap();
-            let issued =
-                issue_credential_after(&path, Role::Reader, "alice", DEFAULT_VALIDITY, time);
+            let issued = issue_credential_after(
+                &path,
+                Role::Reader,
+                "alice",
+                DEFAULT_WEIGHT,
+                DEFAULT_VALIDITY,
+                time,
+            );
             issued.unwrap().get_identity().unwrap().issued_at
         };
         let [earlier, later] = [1, 3_600_000].map(|time| REVOCATION_TIME_OFFSET + time);

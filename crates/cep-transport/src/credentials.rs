@@ -7,6 +7,7 @@ use std::{
 };
 
 use cep_messages::revocation::UnixMilliseconds;
+use cep_messages::share::{DEFAULT_WEIGHT, Weight};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, Issuer, KeyPair,
     PKCS_ED25519, SanType,
@@ -70,14 +71,15 @@ pub fn issue_credential(
     name: &str,
     validity: Duration,
 ) -> Result<Config, ConfigError> {
-    issue_credential_after(config_path, role, name, validity, 0)
+    issue_credential_after(config_path, role, name, DEFAULT_WEIGHT, validity, 0)
 }
 
-/// Like [`issue_credential`], for a `name` that has been revoked up to `revocation_time`.
+/// Like [`issue_credential`], with a `weight`, for a `name` that has been revoked up to `revocation_time`.
 pub fn issue_credential_after(
     config_path: &Path,
     role: Role,
     name: &str,
+    weight: Weight,
     validity: Duration,
     revocation_time: UnixMilliseconds,
 ) -> Result<Config, ConfigError> {
@@ -97,7 +99,8 @@ pub fn issue_credential_after(
         schedulers: config.schedulers,
     };
     let issued_at = get_unix_milliseconds().max(revocation_time + 1);
-    let issued = authority.sign_credential(role, name, issued_at, compute_expiry(validity)?)?;
+    let issued =
+        authority.sign_credential(role, name, weight, issued_at, compute_expiry(validity)?)?;
     // Detects a key file that belongs to another cluster.
     tls::build_configs(&issued, &SharedRevocations::default())
         .map_err(ConfigError::from_field(AUTHORITY_KEY_FILE))?;
@@ -138,13 +141,14 @@ impl Authority {
         name: &str,
         expiry: SystemTime,
     ) -> Result<Config, ConfigError> {
-        self.sign_credential(role, name, get_unix_milliseconds(), expiry)
+        self.sign_credential(role, name, DEFAULT_WEIGHT, get_unix_milliseconds(), expiry)
     }
 
     fn sign_credential(
         &self,
         role: Role,
         name: &str,
+        weight: Weight,
         issued_at: UnixMilliseconds,
         expiry: SystemTime,
     ) -> Result<Config, ConfigError> {
@@ -153,6 +157,7 @@ impl Authority {
             role,
             name: name.to_owned(),
             issued_at,
+            weight,
         };
         let mut parameters = create_parameters(name);
         for uri in identity.to_uris() {

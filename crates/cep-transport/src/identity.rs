@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use cep_messages::revocation::UnixMilliseconds;
-use cep_messages::share::{DEFAULT_WEIGHT, Owner};
+use cep_messages::share::{DEFAULT_WEIGHT, Owner, Weight};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,8 @@ impl FromStr for Role {
     }
 }
 
-/// The subject of a certificate, stored in it as the URIs `cep:ROLE:NAME` and `cep-issued:TIME`.
+/// The subject of a certificate, stored in it as the URIs `cep:ROLE:NAME`, `cep-issued:TIME` and
+/// `cep-weight:WEIGHT`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub role: Role,
@@ -64,18 +65,21 @@ pub struct Identity {
     pub name: String,
     /// By the issuer's clock, or just after a revocation. Zero if the certificate does not state it.
     pub issued_at: UnixMilliseconds,
+    /// The weight of its share of a saturated source. It is 1 if the certificate does not state it.
+    pub weight: Weight,
 }
 
 impl Identity {
     /// Returns the owner of the shares of this credential's jobs.
     pub fn get_owner(&self) -> Owner {
-        Owner::new(&self.name, DEFAULT_WEIGHT)
+        Owner::new(&self.name, self.weight)
     }
 
-    pub(crate) fn to_uris(&self) -> [String; 2] {
+    pub(crate) fn to_uris(&self) -> [String; 3] {
         [
             format!("cep:{}:{}", self.role, self.name),
             format!("cep-issued:{}", self.issued_at),
+            format!("cep-weight:{}", self.weight),
         ]
     }
 
@@ -90,6 +94,9 @@ impl Identity {
             issued_at: uris
                 .next()
                 .map_or(Some(0), |uri| uri.strip_prefix("cep-issued:")?.parse().ok())?,
+            weight: uris.next().map_or(Some(DEFAULT_WEIGHT), |uri| {
+                uri.strip_prefix("cep-weight:")?.parse().ok()
+            })?,
         })
     }
 }

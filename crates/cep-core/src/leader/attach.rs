@@ -9,7 +9,7 @@ use cep_messages::session::{
     AgentRegistration, CallError, CloseReason, Registration, Reply, StageRegistration, Subject,
     WorkerRegistration,
 };
-use cep_messages::share::{DEFAULT_WEIGHT, Owner, Share};
+use cep_messages::share::{DEFAULT_WEIGHT, Owner, Share, Weight};
 
 use super::{HolderSession, Leader, Session, SessionId, SessionKind};
 use crate::nodes::NodeRecord;
@@ -41,9 +41,18 @@ pub struct WorkerAttachment {
     /// Derived from `registration` in advance, so that the leader's thread hashes no selection.
     stored: StoredRegistration,
     location: Location,
+    weight: Weight,
 }
 
 impl Attachment {
+    /// Returns it with the `weight` of its caller's credential.
+    pub fn with_weight(self, weight: Weight) -> Self {
+        match self {
+            Self::Worker(worker) => Self::Worker(WorkerAttachment { weight, ..worker }),
+            other => other,
+        }
+    }
+
     /// Returns the attachment of the committed incarnation `peer`. It hashes a worker's selection.
     pub fn from_incarnation(
         peer: PeerId,
@@ -56,6 +65,7 @@ impl Attachment {
                 stored: (&registration).into(),
                 registration,
                 location,
+                weight: DEFAULT_WEIGHT,
             })),
             Registration::Holder(holder) => Ok(Self::Holder {
                 node: holder.node,
@@ -133,6 +143,7 @@ impl Leader {
             registration: worker,
             stored,
             location,
+            weight,
         } = attachment;
         let request = worker.request;
         let record = state.requests.get(request);
@@ -161,7 +172,7 @@ impl Leader {
             location,
         );
         if !worker.is_delegated {
-            let share = Share::new(Owner::new(caller, DEFAULT_WEIGHT), &worker.job);
+            let share = Share::new(Owner::new(caller, weight), &worker.job);
             self.planner.add_worker(
                 now,
                 peer,

@@ -69,7 +69,9 @@ impl Sessions {
             }
         };
         let route = route.expect("a call that attaches a session has its route");
-        self.0.leader.attach(route, attachment);
+        self.0
+            .leader
+            .attach(route, attachment.with_weight(identity.weight));
         Ok(None)
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use cep_messages::pull::Absence;
+use cep_messages::share::Share;
 use cep_store::holder::{BlockFile, HolderStore, UncachedBlock};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -66,6 +67,7 @@ impl Device {
     /// Waits until `block` has been read. The positions `read_ahead` are read with it.
     pub async fn fetch_block(
         &self,
+        share: Share,
         UncachedBlock { source, positions }: UncachedBlock,
         read_ahead: Range<u64>,
     ) -> Result<(), Absence> {
@@ -76,7 +78,7 @@ impl Device {
         state
             .elevator
             .lock()
-            .add_read(inode, positions, read_ahead, waiter);
+            .add_read(share, inode, positions, read_ahead, waiter);
         state.change.notify_one();
         let read = async {
             // The wait notices only the calls that are abandoned after its start.

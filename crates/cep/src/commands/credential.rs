@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cep_messages::admin::{AdminCall, AdminReply};
 use cep_messages::revocation::{REVOCATION_TIME_OFFSET, UnixMilliseconds};
+use cep_messages::share::Weight;
 use cep_scheduler::raft::query_revocations;
 use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential, issue_credential_after};
 use cep_transport::{Config, CredentialClock, Role, validate_name};
@@ -43,6 +44,9 @@ pub struct IssueArguments {
     /// The credential's owner; requests belong to this name
     #[arg(long)]
     name: String,
+    /// Its share of a saturated source in relation to those of other names, from 1 to 65535
+    #[arg(long, default_value = "1")]
+    weight: Weight,
     /// Time until the credential expires [default: 10 years]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     valid_for: Option<Duration>,
@@ -93,6 +97,7 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
     let IssueArguments {
         role,
         name,
+        weight,
         valid_for,
         output,
         overwrite,
@@ -118,7 +123,8 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
     }
     let revocation_time = find_revocation_time(config_path, &name, &path).await?;
     let validity = valid_for.unwrap_or(DEFAULT_VALIDITY);
-    issue_credential_after(config_path, role, &name, validity, revocation_time)?.save(&path)?;
+    issue_credential_after(config_path, role, &name, weight, validity, revocation_time)?
+        .save(&path)?;
     print_line(path.display());
     Ok(())
 }
