@@ -1,5 +1,5 @@
-//! A queue that divides a resource between owners by their weights, and then equally between the
-//! jobs of each. Within a job, the lowest key goes first.
+//! A queue that divides a resource between owners by their weights, then equally between the
+//! jobs of each, and then between the two parts of a job. Within a part, the lowest key goes first.
 //!
 //! Each level is a start-time fair queue: the flow with the least service goes first, and a flow
 //! that has been idle starts from the service of the others. No capacity is reserved.
@@ -94,7 +94,7 @@ impl<K: Copy + Ord + Hash, T: Default> Level<K, T> {
 }
 
 /// Entries with a key of type `K` and a value of type `V`, each in one share.
-pub struct FairQueue<K, V>(Level<Owner, Level<JobId, BTreeMap<K, V>>>);
+pub struct FairQueue<K, V>(Level<Owner, Level<JobId, Level<bool, BTreeMap<K, V>>>>);
 
 impl<K, V> Default for FairQueue<K, V> {
     fn default() -> Self {
@@ -109,13 +109,17 @@ impl<K: Ord, V> FairQueue<K, V> {
 
     pub fn insert(&mut self, share: Share, key: K, value: V) {
         let jobs = self.0.activate_flow(share.owner);
-        jobs.activate_flow(share.job).insert(key, value);
+        let parts = jobs.activate_flow(share.job);
+        parts.activate_flow(share.is_short).insert(key, value);
     }
 
     pub fn remove(&mut self, share: Share, key: &K) -> Option<V> {
         self.0.remove_from_flow(share.owner, |jobs| {
-            let value = jobs.remove_from_flow(share.job, |entries| {
-                (entries.remove(key), entries.is_empty())
+            let value = jobs.remove_from_flow(share.job, |parts| {
+                let value = parts.remove_from_flow(share.is_short, |entries| {
+                    (entries.remove(key), entries.is_empty())
+                });
+                (value, parts.active.is_empty())
             });
             (value, jobs.active.is_empty())
         })
@@ -123,8 +127,10 @@ impl<K: Ord, V> FairQueue<K, V> {
 
     /// Records that an entry of `share` has used `cost` of the resource, in any constant unit.
     pub fn charge(&mut self, share: Share, cost: u64) {
-        if let Some(jobs) = self.0.charge_flow(share.owner, cost, share.owner.weight) {
-            jobs.charge_flow(share.job, cost, DEFAULT_WEIGHT);
+        if let Some(jobs) = self.0.charge_flow(share.owner, cost, share.owner.weight)
+            && let Some(parts) = jobs.charge_flow(share.job, cost, DEFAULT_WEIGHT)
+        {
+            parts.charge_flow(share.is_short, cost, DEFAULT_WEIGHT);
         }
     }
 
@@ -136,9 +142,19 @@ impl<K: Ord, V> FairQueue<K, V> {
     /// Iterates over the first entry of each share, from the one that is served next.
     pub fn iter_heads(&self) -> impl Iterator<Item = (Share, &K, &V)> {
         self.0.iter_active().flat_map(|(owner, jobs)| {
-            jobs.iter_active().filter_map(move |(job, entries)| {
-                let (key, value) = entries.first_key_value()?;
-                Some((Share { owner, job }, key, value))
+            jobs.iter_active().flat_map(move |(job, parts)| {
+                parts.iter_active().filter_map(move |(is_short, entries)| {
+                    let (key, value) = entries.first_key_value()?;
+                    Some((
+                        Share {
+                            owner,
+                            job,
+                            is_short,
+                        },
+                        key,
+                        value,
+                    ))
+                })
             })
         })
     }
@@ -181,9 +197,10 @@ mod tests {
             (create_share("a", 1, "y"), 7),
             (create_share("b", 1, "x"), 300),
             (create_share("c", 3, ""), 50),
+            (create_share("c", 3, "").select_part(true), 20),
         ];
         let percentages = measure_percentages(&mut FairQueue::default(), flows, 1_000_000);
-        assert_eq!(percentages, [10, 10, 20, 60]);
+        assert_eq!(percentages, [10, 10, 20, 30, 30]);
     }
 
     #[test]

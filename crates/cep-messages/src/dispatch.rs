@@ -53,7 +53,7 @@ pub struct Source {
 pub struct Assignment {
     pub id: AssignmentId,
     pub rank: Rank,
-    /// Lower values go first, in the receiver's window and in the source's send queue.
+    /// Lower values go first in the receiver's window. The source gets it as `Pull::priority`.
     pub priority: u8,
     pub cells: RangeSet,
     pub source: Source,

@@ -141,7 +141,7 @@ pub struct Pull {
     /// The share that pays for the response. Only a node may pull for another owner: a source
     /// replaces the owner in any other pull with that of the connection's credential.
     pub share: Share,
-    /// Within a share, lower values are served first.
+    /// 0 selects the short part of `share`. Otherwise, lower values are served first.
     pub priority: u8,
     /// Whether a source that other receivers saturate answers [`FromSource::Busy`] instead.
     pub is_optional: bool,
@@ -172,6 +172,11 @@ impl Pull {
             blocks,
             read_ahead: 0..0,
         }
+    }
+
+    /// Returns the part of `share` in which the pull is queued.
+    pub fn get_queue_share(&self) -> Share {
+        self.share.select_part(self.priority == 0)
     }
 
     /// Returns the read-ahead of `block`, which is empty outside the segment of the last block.

@@ -1,4 +1,5 @@
-//! Names the shares into which a saturated resource is divided: by owner, and then by job.
+//! Names the shares into which a saturated resource is divided: by owner, then by job, and then
+//! between the short requests of a job and its others.
 
 use std::fmt;
 use std::num::NonZeroU16;
@@ -83,6 +84,9 @@ impl Default for Owner {
 pub struct Share {
     pub owner: Owner,
     pub job: JobId,
+    /// Whether it is the part of the job for direct reads and for requests that are far below the
+    /// job's mean size. Those would otherwise wait for all that the job has queued.
+    pub is_short: bool,
 }
 
 /// The hash of a [`JobName`]. Two jobs of one owner with equal hashes have one share.
@@ -94,7 +98,16 @@ pub struct JobId(u32);
 impl Share {
     pub fn new(owner: Owner, job: &JobName) -> Self {
         let job = JobId(hash_name(job.as_str()));
-        Self { owner, job }
+        Self {
+            owner,
+            job,
+            is_short: false,
+        }
+    }
+
+    /// Returns the share of the short requests of this job, or that of its others.
+    pub fn select_part(self, is_short: bool) -> Self {
+        Self { is_short, ..self }
     }
 }
 

@@ -20,6 +20,8 @@ pub struct Job {
     /// downloading then.
     pub updated_at: f64,
     pub active_count: usize,
+    /// The mean size of their requests.
+    pub mean_bytes: f64,
     /// The requests that have started since.
     pub joined_count: usize,
 }

@@ -28,6 +28,8 @@ const MAX_ASYMMETRY: f64 = 11.0;
 /// The round per peer below which no short job makes the periodic work, which visits them all, more
 /// frequent.
 const MIN_ROUND_S_PER_PEER: f64 = 0.001;
+/// A request is short below this share of the mean size in its job.
+const MAX_SHORT_SIZE_RATIO: f64 = 0.125;
 /// One step runs further phases of an update until it has visited this many peers.
 const STEP_VISIT_COUNT: usize = 32_768;
 
@@ -296,20 +298,41 @@ impl State {
         times.collect()
     }
 
+    /// Records that the request `key` has started. If it is short for its job, it moves to that job's
+    /// short part, which is planned as a job of its own.
+    pub fn join_job(&mut self, key: PeerKey) {
+        let (request, old_share) = (&self.index[key], self.index[key].share);
+        let max_bytes = MAX_SHORT_SIZE_RATIO * self.jobs[old_share].mean_bytes;
+        let is_short = request.role != Role::Stage && request.shape.total_bytes < max_bytes;
+        let share = old_share.select_part(old_share.is_short || is_short);
+        if share != old_share {
+            self.jobs.remove_receiver(key, old_share);
+            self.jobs.add_receiver(key, share);
+            self.index.set_share(key, share);
+        }
+        self.jobs[share].joined_count += 1;
+        self.refresh_job(key);
+    }
+
     /// Updates the time scale of the job of `key` if it is outdated. A short job cannot wait for a tick.
     pub fn refresh_job(&mut self, key: PeerKey) {
         let share = self.index[key].share;
         if self.jobs[share].is_outdated(self.now) {
             let workers = self.list_workers(self.jobs[share].receivers.iter().copied());
-            self.update_job(share, &self.list_download_times(&workers));
+            self.update_job(share, &workers);
         }
     }
 
-    fn update_job(&mut self, share: Share, times: &[DownloadTime]) {
+    /// Updates the job `share` from its `workers`, and returns their download times.
+    fn update_job(&mut self, share: Share, workers: &[(PeerKey, f64, f64)]) -> Vec<DownloadTime> {
+        let times = self.list_download_times(workers);
         let job = &mut self.jobs[share];
+        job.mean_bytes =
+            workers.iter().map(|worker| worker.1).sum::<f64>() / workers.len().max(1) as f64;
         job.time_scale.copy_load(&self.time_scale);
-        (job.time_scale).update_round(&self.settings, times, job.source_s);
+        (job.time_scale).update_round(&self.settings, &times, job.source_s);
         (job.updated_at, job.active_count, job.joined_count) = (self.now, times.len(), 0);
+        times
     }
 
     fn update_priors(&mut self) {
@@ -375,10 +398,8 @@ impl State {
         (self.time_scale).update_load(jobs.iter().map(|(_, workers)| workers.len()).sum());
         let mut all_times = Vec::new();
         for (share, workers) in &jobs {
-            let times = self.list_download_times(workers);
-            self.update_job(*share, &times);
+            all_times.extend(self.update_job(*share, workers));
             self.update_worker_prices(workers);
-            all_times.extend(times);
         }
         (self.time_scale).update_round(&self.settings, &all_times, source_s);
         let rounds = self

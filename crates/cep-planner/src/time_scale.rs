@@ -33,6 +33,8 @@ const STRETCHED_ROUND_S: f64 = 0.012;
 const MIN_STRETCH_FACTOR: f64 = 2.0;
 /// The quantile of the requests' remaining times that counts as the job's, to ignore outliers.
 const TIME_LEFT_QUANTILE: f64 = 0.98;
+/// The share of a job's rate that the links of its preferred requests carry together.
+const PREFERRED_RATE_SHARE: f64 = 0.6;
 /// The time without a report after which a peer with work is suspect: in seconds and in rounds.
 const SILENCE_S: f64 = 1.5;
 const SILENCE_ROUNDS: f64 = 4.0;
@@ -53,6 +55,8 @@ pub struct TimeScale {
     pub time_left_s: f64,
     /// The mean remaining download time of the incomplete workers.
     pub mean_remaining_s: f64,
+    /// The remaining download time up to which a request that shares no bytes goes first.
+    pub preferred_remaining_s: f64,
     /// The number of incomplete workers in all jobs.
     pub active_count: usize,
     /// The factor by which rounds are longer because the leader is short of CPU time.
@@ -69,6 +73,7 @@ impl Default for TimeScale {
             round_s: 1.0,
             time_left_s: 1.0,
             mean_remaining_s: 1.0,
+            preferred_remaining_s: f64::INFINITY,
             active_count: 0,
             overload_factor: 1.0,
             stretch_factor: 1.0,
@@ -150,6 +155,11 @@ impl TimeScale {
         let total_s = workers.iter().map(|worker| worker.total_s).sum::<f64>() / count;
         let remaining_s = remaining_times().sum::<f64>() / count;
         self.mean_remaining_s = remaining_s;
+        self.preferred_remaining_s = get_quantile(
+            remaining_times(),
+            PREFERRED_RATE_SHARE * remaining_s / time_left_s,
+        )
+        .unwrap_or(f64::INFINITY);
         // Requests that wait for their sources take longer than their download time.
         let wait_factor = (time_left_s / remaining_s).sqrt().clamp(1.0, 2.0);
         let round_s = total_s / settings.round_count * wait_factor;

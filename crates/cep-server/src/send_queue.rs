@@ -177,7 +177,7 @@ impl SendQueue {
 
     pub fn create_key(&self, pull: &Pull) -> TicketKey {
         TicketKey {
-            share: (!pull.is_test).then_some(pull.share),
+            share: (!pull.is_test).then_some(pull.get_queue_share()),
             priority: pull.priority,
             rank: pull.rank,
             number: self.key_count.fetch_add(1, Ordering::Relaxed),

@@ -60,7 +60,7 @@ impl Outbox {
             rank: Rank { term, order },
             // Both ends serve equal priorities in the order of issue. More classes let old
             // assignments starve.
-            priority: u8::from(!draft.is_small),
+            priority: u8::from(!draft.is_small && !state.index[key].share.is_short),
             cells: collect_cells(&draft.pieces),
             source: sources
                 .next()

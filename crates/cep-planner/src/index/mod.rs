@@ -15,6 +15,7 @@ use std::hash::BuildHasher;
 use std::ops::Index;
 
 use cep_layout::{RangeSet, VersionId};
+use cep_messages::share::Share;
 pub use region::{EntryIndex, Member, Region};
 pub use request::{Entry, Request, Role};
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -66,6 +67,10 @@ impl DemandIndex {
 
     pub fn add_request(&mut self, key: PeerKey, request: Request) {
         self.requests.insert(key, request);
+    }
+
+    pub fn set_share(&mut self, key: PeerKey, share: Share) {
+        self.requests[key].share = share;
     }
 
     pub fn remove_request(&mut self, key: PeerKey) {

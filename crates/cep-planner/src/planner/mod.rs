@@ -206,8 +206,7 @@ impl Planner {
         if !self.state.active_versions.contains(&version) {
             self.state.active_versions.push(version);
         }
-        self.state.jobs[self.state.index[key].share].joined_count += 1;
-        self.state.refresh_job(key);
+        self.state.join_job(key);
         self.joined_count += 1;
         self.joined_bulk_count += usize::from(!Budget::compute(&self.state, key).is_small);
         if self.joined_count > self.state.time_scale.active_count || self.next_tick_at.is_none() {

@@ -299,7 +299,9 @@ impl DiskSource {
             lane.clone()
         } else if needs_queue(&uncached, read_ahead.clone()) {
             let device = self.get_device(uncached.source.file.device());
-            device.fetch_block(pull.share, uncached, read_ahead).await?;
+            device
+                .fetch_block(pull.get_queue_share(), uncached, read_ahead)
+                .await?;
             lane.clone()
         } else {
             let key = (pull.version, uncached.source.file.device());

@@ -170,7 +170,9 @@ impl Simulation<'_> {
         send_queue.arrival_count += 1;
         let Pull { priority, rank, .. } = pending.pull;
         let key = (priority, rank, send_queue.arrival_count);
-        send_queue.pulls.insert(pending.pull.share, key, pending);
+        send_queue
+            .pulls
+            .insert(pending.pull.get_queue_share(), key, pending);
         if send_queue.timer.is_none() {
             self.run_send_queue(host);
         }
@@ -219,7 +221,9 @@ impl Simulation<'_> {
         let payload_bytes = byte_counts.sum();
         let send_queue = &mut self.hosts[host].send_queue;
         send_queue.sent_bytes += payload_bytes;
-        send_queue.pulls.charge(pending.pull.share, payload_bytes);
+        send_queue
+            .pulls
+            .charge(pending.pull.get_queue_share(), payload_bytes);
         self.statistics.pull_count += 1;
         self.statistics.empty_pull_count += u64::from(payload_bytes == 0);
         if pending
