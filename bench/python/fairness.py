@@ -47,10 +47,18 @@ class Cluster:
         return self.directory / f"{name}.toml"
 
     def run_command(self, *arguments: object, config: str = "cluster", job: str = "") -> bytes:
-        variables = {"CEP_CONFIG": str(self.get_config(config)), "CEP_JOB": job, "CEP_CACHE_SIZE": "0"}
+        variables = {
+            "CEP_CONFIG": str(self.get_config(config)),
+            "CEP_JOB": job,
+            "CEP_CACHE_SIZE": "0",
+        }
         command = [str(argument) for argument in (self.binary, *arguments)]
-        result = subprocess.run(command, env=os.environ | variables, capture_output=True, check=False)
-        assert result.returncode == 0, f"{command} exited with {result.returncode}: {result.stderr!r}"
+        result = subprocess.run(
+            command, env=os.environ | variables, capture_output=True, check=False
+        )
+        assert result.returncode == 0, (
+            f"{command} exited with {result.returncode}: {result.stderr!r}"
+        )
         return result.stdout
 
     def start_processes(self) -> None:
@@ -85,7 +93,9 @@ class Cluster:
             return
         action, target = fault.split("-")
         leader = json.loads(self.run_command("status", "--json"))["leader"]
-        pid = int((self.directory / (leader if target == "leader" else "node-1") / "pid").read_text())
+        pid = int(
+            (self.directory / (leader if target == "leader" else "node-1") / "pid").read_text()
+        )
         number = signal.SIGKILL if action == "kill" else signal.SIGSTOP
         timer = threading.Timer(FAULT_DELAY_S, os.kill, (pid, number))
         timer.start()
@@ -115,7 +125,9 @@ def start_cluster(binary: Path, directory: Path, duration_s: float) -> Iterator[
             (directory / name).write_bytes(contents[name])
             for node in nodes:
                 node_directory = cluster.directory / f"node-{node}"
-                cluster.run_command("publish", "data@v1", directory / name, "--node", node_directory)
+                cluster.run_command(
+                    "publish", "data@v1", directory / name, "--node", node_directory
+                )
         cluster.run_command("seal", "data@v1")
         yield cluster
     finally:
@@ -143,7 +155,9 @@ def create_requester(cluster: Cluster, kind: str, relation: str) -> Callable[[],
     return make_request
 
 
-def measure_small_requests(cluster: Cluster, kind: str, relation: str, fault: str, alone_s: float) -> None:
+def measure_small_requests(
+    cluster: Cluster, kind: str, relation: str, fault: str, alone_s: float
+) -> None:
     make_request, length = create_requester(cluster, kind, relation), KINDS[kind][1]
     durations = []
     with ThreadPoolExecutor(1) as executor, cluster.inject_fault(fault):
@@ -159,8 +173,9 @@ def measure_small_requests(cluster: Cluster, kind: str, relation: str, fault: st
     expected_s = alone_s * (1 + len(durations) * length / len(cluster.contents["long"]))
     loss = f"{job.result() / expected_s - 1:+.1%}" if fault == "none" else "-"
     print(
-        f"{kind:10} {relation:10} {fault:12} {len(durations):4} requests: p50 {p50:.3f} s, p99 {p99:.3f} s,"
-        f" max {durations[-1]:.3f} s, limit {limit_s:.3f} s; long job {job.result():.1f} s, loss {loss}",
+        f"{kind:10} {relation:10} {fault:12} {len(durations):4} requests:"
+        f" p50 {p50:.3f} s, p99 {p99:.3f} s, max {durations[-1]:.3f} s, limit {limit_s:.3f} s;"
+        f" long job {job.result():.1f} s, loss {loss}",
         flush=True,
     )
 
@@ -187,7 +202,13 @@ def main() -> None:
     add("--kinds", nargs="*", choices=KINDS, default=list(KINDS))
     add("--faults", nargs="+", choices=FAULTS, default=["none"])
     relations = ["credential", "job", "none"]
-    add("--relations", nargs="+", choices=relations, default=["credential"], help="what differs from the long job")
+    add(
+        "--relations",
+        nargs="+",
+        choices=relations,
+        default=["credential"],
+        help="what differs from the long job",
+    )
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(dir=arguments.directory) as directory,
@@ -195,7 +216,9 @@ def main() -> None:
     ):
         alone_s = cluster.run_job("long")
         measure_independent_jobs(cluster, alone_s)
-        for fault, relation, kind in itertools.product(arguments.faults, arguments.relations, arguments.kinds):
+        for fault, relation, kind in itertools.product(
+            arguments.faults, arguments.relations, arguments.kinds
+        ):
             measure_small_requests(cluster, kind, relation, fault, alone_s)
 
 

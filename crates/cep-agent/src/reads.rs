@@ -184,6 +184,7 @@ async fn fetch_block(
     let share = Share {
         owner: credential.client.endpoint().identity().get_owner(),
         job: request.job,
+        is_short: false,
     };
     let holders = request.holders.iter();
     let sources = Vec::from_iter(holders.map(|&(node, address)| Source {

@@ -95,6 +95,9 @@ impl Download {
         }
         command.args(self.request.allows_partial.then_some("--allow-partial"));
         command.args((self.request.waits_for_holders).then_some("--wait-for-holders=10m"));
+        // The requests form three jobs, which share the holders and relay to each other.
+        let name_sum: u32 = self.request.name.bytes().map(u32::from).sum();
+        command.env("CEP_JOB", (name_sum % 3).to_string());
         command.args(["--json", "--output"]);
         match self.request.stream {
             Some(stream) => command.arg("-").args([

@@ -30,7 +30,7 @@ pub enum Attachment {
     },
     /// A stage has the location of its holder.
     Stage(StageRegistration),
-    Agent(AgentRegistration, Location),
+    Agent(AgentRegistration, Location, Weight),
 }
 
 /// An incarnation in the request table.
@@ -49,6 +49,7 @@ impl Attachment {
     pub fn with_weight(self, weight: Weight) -> Self {
         match self {
             Self::Worker(worker) => Self::Worker(WorkerAttachment { weight, ..worker }),
+            Self::Agent(agent, location, _) => Self::Agent(agent, location, weight),
             other => other,
         }
     }
@@ -124,8 +125,8 @@ impl Leader {
                 Ok(Reply::Acknowledged { peer })
             }
             Attachment::Stage(stage) => self.attach_stage(now, state, session_id, caller, stage),
-            Attachment::Agent(agent, location) => {
-                self.attach_agent(now, state, session_id, caller, agent, location)
+            Attachment::Agent(agent, location, weight) => {
+                self.attach_agent(now, state, session_id, (caller, weight), agent, location)
             }
         }
     }
@@ -191,7 +192,7 @@ impl Leader {
         now: Duration,
         state: &ClusterState,
         session_id: SessionId,
-        caller: &str,
+        (caller, weight): (&str, Weight),
         agent: AgentRegistration,
         location: Location,
     ) -> Result<Reply, CallError> {
@@ -199,7 +200,7 @@ impl Leader {
         let kind = create_receiver(state, agent.version)?;
         self.check_peer_unused(peer, subject)?;
         self.insert_session(now, session_id, subject, peer, kind, location);
-        let share = Share::new(Owner::new(caller, DEFAULT_WEIGHT), &agent.job);
+        let share = Share::new(Owner::new(caller, weight), &agent.job);
         self.planner.add_worker(
             now,
             peer,

@@ -118,7 +118,7 @@ impl Sessions {
             Registration::Agent(agent) => {
                 self.check_selection(agent.version, &agent.selection)
                     .await?;
-                return Ok(Attachment::Agent(agent.clone(), location));
+                return Ok(Attachment::Agent(agent.clone(), location, identity.weight));
             }
         };
         match applied {

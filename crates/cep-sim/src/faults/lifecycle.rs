@@ -52,7 +52,10 @@ impl World {
         let job = self.get_job(process);
         let (query, stream) = (job.query.clone(), job.stream.clone());
         let registration = WorkerRegistration {
-            job: Default::default(),
+            job: (host % 2)
+                .to_string()
+                .parse()
+                .expect("a digit is a valid name"),
             request: RequestId(host as u64),
             version: VERSION,
             selection: query.selection.clone(),

@@ -15,6 +15,7 @@ use cep_messages::publication::TaskId;
 use cep_messages::session::{
     Call, CallError, FromScheduler, InstanceId, Registration, Reply, ToScheduler,
 };
+use cep_messages::share::DEFAULT_WEIGHT;
 use cep_planner::Settings;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -334,7 +335,11 @@ impl World {
         let owner = OWNER.to_owned();
         let applied = match &registration {
             Registration::Agent(agent) => {
-                return Ok(Attachment::Agent(agent.clone(), Default::default()));
+                return Ok(Attachment::Agent(
+                    agent.clone(),
+                    Default::default(),
+                    DEFAULT_WEIGHT,
+                ));
             }
             Registration::Stage(stage) => {
                 return Ok(Attachment::Stage(stage.clone()));

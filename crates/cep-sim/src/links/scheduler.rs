@@ -12,6 +12,7 @@ use cep_messages::admin::Bottleneck;
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{CallError, InstanceId, Notice, Registration, Reply, Report};
+use cep_messages::share::DEFAULT_WEIGHT;
 use serde::Serialize;
 
 use super::workload::OWNER;
@@ -263,7 +264,9 @@ impl Scheduler {
     ) -> Result<Attachment, CallError> {
         let (owner, instance) = (OWNER.to_owned(), InstanceId(session as u64));
         let command = match &registration {
-            Registration::Agent(agent) => return Ok(Attachment::Agent(agent.clone(), location)),
+            Registration::Agent(agent) => {
+                return Ok(Attachment::Agent(agent.clone(), location, DEFAULT_WEIGHT));
+            }
             Registration::Stage(stage) => return Ok(Attachment::Stage(stage.clone())),
             Registration::Holder(holder) => Command::RegisterNode {
                 owner,

@@ -171,3 +171,60 @@ fn strided_requests_complete_across_files_strided_holders_and_faults() {
     assert_eq!(summary.completion_s.len(), 11);
     assert!(summary.worker_received_bytes > 11 * 6000 * 550);
 }
+
+/// Returns the duration of a request of `length` bytes in `job`. It starts after 2 s, at a holder that
+/// four other workers saturate for 7 s.
+fn time_request_beside_a_long_job(length: u64, job: &str) -> f64 {
+    let mut workers = Vec::from_iter((0..4).map(|index| json!([[index * 7 * MB / 4, 7 * MB / 4]])));
+    workers.push(json!([[7 * MB, length]]));
+    let mut workload = build_workload(&[json!([[0, 8 * MB]])], &workers, json!([]));
+    (workload.workers[4].start, workload.workers[4].job) =
+        (Duration::from_secs(2), job.parse().unwrap());
+    let summary = run(&workload, vec![0]);
+    let link_s = (7 * MB + length) as f64 / MB as f64;
+    assert!(summary.makespan_s < Some(1.1 * link_s), "{summary:?}");
+    summary.completion_s["w4"] - 2.0
+}
+
+#[test]
+fn another_job_gets_half_of_a_saturated_holder() {
+    let duration_s = time_request_beside_a_long_job(MB, "other");
+    assert!((1.8..2.4).contains(&duration_s), "{duration_s}");
+    assert!(time_request_beside_a_long_job(MB, "") > 4.0);
+}
+
+#[test]
+fn a_short_request_gets_half_of_the_share_of_its_job() {
+    let duration_s = time_request_beside_a_long_job(MB / 5, "");
+    assert!(duration_s < 0.6, "{duration_s}");
+}
+
+#[test]
+fn separate_jobs_relay_a_shared_range_as_one_job_does() {
+    let workers = vec![json!([[0, 8 * MB]]); 24];
+    let mut workload = build_workload(&[json!([[0, 8 * MB]])], &workers, json!([]));
+    let one_job_s = run(&workload, vec![0]).makespan_s.unwrap();
+    for worker in &mut workload.workers {
+        worker.job = worker.id.parse().unwrap();
+    }
+    let summary = run(&workload, vec![0]);
+    assert!(
+        summary.makespan_s < Some(1.15 * one_job_s),
+        "{one_job_s}: {summary:?}"
+    );
+}
+
+#[test]
+fn requests_that_share_no_bytes_finish_in_turn() {
+    let workers = Vec::from_iter((0..16).map(|index| json!([[index * MB / 2, MB / 2]])));
+    let mut workload = build_workload(&[json!([[0, 8 * MB]])], &workers, json!([]));
+    for worker in &mut workload.workers {
+        worker.download_bytes_per_s = (MB / 3).try_into().unwrap();
+    }
+    let summary = run(&workload, vec![0]);
+    let makespan_s = summary.makespan_s.unwrap();
+    assert!(
+        makespan_s < 9.0 && summary.mean_wait_s < 0.85 * makespan_s,
+        "{summary:?}"
+    );
+}

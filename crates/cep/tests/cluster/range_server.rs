@@ -4,6 +4,7 @@ use cep_layout::{NodeId, VersionId};
 use cep_messages::pull::{
     BlockRequest, FromSource, MAX_RESPONSE_FRAME_BYTES, MAX_TEST_LEAF_COUNT, Pull, ToSource,
 };
+use cep_messages::share::{Owner, Share};
 use cep_proof::Anchors;
 use cep_transport::{Config, Connection, Endpoint, Service};
 
@@ -13,7 +14,15 @@ use crate::harness::{Cluster, TIMEOUT, generate_bytes};
 struct Fixture {
     connection: Connection,
     version: VersionId,
-    _cluster: Cluster,
+    cluster: Cluster,
+}
+
+async fn connect_to_node(cluster: &Cluster, config_path: &str) -> Connection {
+    let config = Config::load(cluster.get_path(config_path)).unwrap();
+    let (endpoint, status) = (Endpoint::new(&config).unwrap(), cluster.get_status());
+    let address = status["nodes"][0]["address"].as_str().unwrap();
+    let connection = endpoint.connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES);
+    connection.await.unwrap()
 }
 
 impl Fixture {
@@ -21,19 +30,15 @@ impl Fixture {
         let (cluster, content) = (Cluster::start_with(options), generate_bytes(1, 4 << 20));
         cluster.publish_part("ocean@v1", "a", 0, &content, 0..content.len());
         cluster.cep("seal ocean@v1").expect_success();
-        let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
-        let (endpoint, status) = (Endpoint::new(&config).unwrap(), cluster.get_status());
-        let address = status["nodes"][0]["address"].as_str().unwrap();
-        let connection = endpoint.connect(address, Service::Data, MAX_RESPONSE_FRAME_BYTES);
         let mut versions = cluster
             .get_path("cluster/node-0/versions")
             .read_dir()
             .unwrap();
         let version = versions.next().unwrap().unwrap().file_name();
         Self {
-            connection: connection.await.unwrap(),
+            connection: connect_to_node(&cluster, "cluster/cluster.toml").await,
             version: VersionId(version.to_str().unwrap().parse().unwrap()),
-            _cluster: cluster,
+            cluster,
         }
     }
 
@@ -148,4 +153,59 @@ async fn only_a_small_test_passes_the_queued_pulls() {
     }
 
     assert_eq!(test_ids, [PULL_COUNT + 1]);
+}
+
+/// Sends `pulls`, and passes on the ID of each response.
+async fn forward_response_ids(
+    mut connection: Connection,
+    pulls: Vec<Pull>,
+    ids: tokio::sync::mpsc::UnboundedSender<u64>,
+) {
+    for pull in pulls {
+        connection.writer.queue(&ToSource::Pull(pull)).unwrap();
+    }
+    connection.writer.flush().await.unwrap();
+    while let Ok((message, _)) = connection.reader.read_with_payload().await {
+        if let FromSource::Blocks { id, .. } = message {
+            let _ = ids.send(id);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credentials_share_a_node_by_weight_whatever_owner_their_pulls_name() {
+    let fixture = Fixture::start("--nodes 1 --upload-limit 2MB").await;
+    let issue = "credential issue --role reader --name guest --weight 2 --output guest.toml";
+    fixture.cluster.cep(issue).expect_success();
+    let guest_connection = connect_to_node(&fixture.cluster, "guest.toml").await;
+    let stated_owner = Owner::new("stated", 100.try_into().unwrap());
+    // The ID of a pull is its job. Jobs 0 and 1 use one connection, and job 2 that of the guest.
+    let create_pull = |id: u64| Pull {
+        share: Share::new(stated_owner, &id.to_string().parse().unwrap()),
+        ..fixture.create_pull(id, 64)
+    };
+    let own_pulls = Vec::from_iter((0..240).map(|index| create_pull(index / 120)));
+    let guest_pulls = vec![create_pull(2); 240];
+    let (sender, mut ids) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(forward_response_ids(
+        fixture.connection,
+        own_pulls,
+        sender.clone(),
+    ));
+    tokio::spawn(forward_response_ids(guest_connection, guest_pulls, sender));
+
+    let mut counts = [0_u64; 3];
+    while counts.iter().any(|&count| count < 5) {
+        counts[ids.recv().await.unwrap() as usize] += 1;
+    }
+    counts = [0; 3];
+    for _ in 0..120 {
+        counts[ids.recv().await.unwrap() as usize] += 1;
+    }
+
+    let mut pairs = counts.into_iter().zip([20, 20, 80]);
+    assert!(
+        pairs.all(|(count, expected)| count.abs_diff(expected) <= 8),
+        "{counts:?}"
+    );
 }
