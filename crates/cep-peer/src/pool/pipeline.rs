@@ -68,7 +68,14 @@ fn count_pull_bytes(pull: &Pull) -> u64 {
 
 /// Returns whether two direct pulls of one source differ only in their blocks.
 fn can_merge(left: &Pull, right: &Pull) -> bool {
-    let get_key = |pull: &Pull| (pull.version, pull.is_optional, pull.is_referable);
+    let get_key = |pull: &Pull| {
+        (
+            pull.version,
+            pull.share,
+            pull.is_optional,
+            pull.is_referable,
+        )
+    };
     get_key(left) == get_key(right)
         && left.read_ahead == right.read_ahead
         && !(left.is_test || right.is_test)
