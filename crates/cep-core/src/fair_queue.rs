@@ -93,8 +93,11 @@ impl<K: Copy + Ord + Hash, T: Default> Level<K, T> {
     }
 }
 
+/// The entries of a job, by [`Share::is_short`].
+type Parts<K, V> = Level<bool, BTreeMap<K, V>>;
+
 /// Entries with a key of type `K` and a value of type `V`, each in one share.
-pub struct FairQueue<K, V>(Level<Owner, Level<JobId, Level<bool, BTreeMap<K, V>>>>);
+pub struct FairQueue<K, V>(Level<Owner, Level<JobId, Parts<K, V>>>);
 
 impl<K, V> Default for FairQueue<K, V> {
     fn default() -> Self {
