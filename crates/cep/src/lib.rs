@@ -7,6 +7,7 @@ mod commands;
 mod exit;
 mod launcher;
 mod local;
+mod paths;
 mod process;
 mod standard_streams;
 mod terminal;

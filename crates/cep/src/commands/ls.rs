@@ -7,16 +7,20 @@ use cep_peer::{SchedulerClient, catalog, replication};
 use serde_json::json;
 
 use crate::arguments::ConfigArguments;
+use crate::paths::{VersionUrl, match_glob};
 use crate::terminal::{format_table, print_json, print_line};
 
 /// List the versions, or the files of one version
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The sealed version whose files to list
+    /// The sealed version whose files to list, or a URL cep://NAME@VERSION/PATH
     #[arg(value_name = "NAME@VERSION")]
-    version: Option<VersionName>,
-    /// List only the files below this directory of the version
+    url: Option<VersionUrl>,
+    /// List only the files below this directory of the version, or those that match this glob
     path: Option<String>,
+    /// List subdirectories, with a trailing slash, in place of their files
+    #[arg(long, short = '1', requires = "url", conflicts_with = "node")]
+    one_level: bool,
     /// List only what this node holds. NODE is the name or the ID from `cep status`
     #[arg(long)]
     node: Option<String>,
@@ -27,24 +31,25 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let client = config.create_client()?;
-    if let Some(node) = &arguments.node {
-        let node = replication::find_node(&client, node).await?;
-        return match &arguments.version {
-            Some(name) => list_held_files(&client, node, name, &arguments).await,
-            None => list_holdings(&client, node, arguments.json).await,
+    let node = match &arguments.node {
+        Some(node) => Some(replication::find_node(&client, node).await?),
+        None => None,
+    };
+    let Some(url) = &arguments.url else {
+        return match node {
+            Some(node) => list_holdings(&client, node, arguments.json).await,
+            None => list_versions(&client, arguments.json).await,
         };
-    }
-    match arguments.version {
-        Some(name) => {
-            list_files(
-                &client,
-                &name,
-                &arguments.path.unwrap_or_default(),
-                arguments.json,
-            )
-            .await
-        }
-        None => list_versions(&client, arguments.json).await,
+    };
+    let paths = url.list_paths(arguments.path.as_slice())?;
+    let path = match &paths[..] {
+        [] => "",
+        [path] => trim_path(path),
+        _ => return Err(crate::exit::build_invalid_error("ls takes one path")),
+    };
+    match node {
+        Some(node) => list_held_files(&client, node, &url.version, path, arguments.json).await,
+        None => list_files(&client, &url.version, path, &arguments).await,
     }
 }
 
@@ -88,26 +93,47 @@ async fn list_files(
     client: &SchedulerClient,
     name: &VersionName,
     path: &str,
-    is_json: bool,
+    arguments: &Arguments,
 ) -> Result<()> {
     #[derive(serde::Serialize)]
     struct File {
         file: String,
-        length: u64,
+        length: Option<u64>,
     }
 
     let version = catalog::resolve(client, name, &[]).await?.version;
-    let entries = catalog::list_directory(client, version.id, path, true).await?;
-    let files = entries.into_iter().filter_map(|entry| {
-        Some(File {
-            length: entry.length?,
-            file: entry.path,
-        })
+    let mut entries = Vec::new();
+    match match_glob(client, name, path).await? {
+        None => {
+            entries =
+                catalog::list_directory(client, version.id, path, !arguments.one_level).await?
+        }
+        Some(matches) => {
+            for entry in matches {
+                if entry.length.is_some() || arguments.one_level {
+                    entries.push(entry);
+                } else {
+                    entries.extend(
+                        catalog::list_directory(client, version.id, &entry.path, true).await?,
+                    );
+                }
+            }
+        }
+    }
+    let files = entries.iter().map(|entry| File {
+        file: cep_vfs::get_sort_key(entry).into_owned(),
+        length: entry.length,
     });
-    if is_json {
+    if arguments.json {
         print_json(&files.collect::<Vec<_>>());
     } else {
-        let rows = files.map(|file| [file.length.to_string(), file.file]);
+        let rows = files.map(|file| {
+            [
+                file.length
+                    .map_or("-".to_owned(), |length| length.to_string()),
+                file.file,
+            ]
+        });
         print_line(format_table(["BYTES", "FILE"], rows));
     }
     Ok(())
@@ -154,9 +180,9 @@ async fn list_held_files(
     client: &SchedulerClient,
     node: NodeId,
     name: &VersionName,
-    arguments: &Arguments,
+    path: &str,
+    is_json: bool,
 ) -> Result<()> {
-    let path = trim_path(arguments.path.as_deref().unwrap_or_default());
     let resolution = catalog::resolve(client, name, &[path.to_owned()]).await?;
     if resolution.entries.contains(&None) {
         return Err(crate::exit::build_invalid_error(format_args!(
@@ -165,7 +191,7 @@ async fn list_held_files(
     }
     let mut files = replication::list_held_files(client, node, resolution.version.id).await?;
     files.retain(|held| std::path::Path::new(&held.file).starts_with(path));
-    if arguments.json {
+    if is_json {
         print_json(&files);
     } else {
         let rows = files.into_iter().map(|held| {

@@ -37,4 +37,5 @@ mod standard_streams;
 mod status_page;
 mod streams;
 mod thread_limit;
+mod urls_and_globs;
 mod user_files;

@@ -5,19 +5,21 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use cep_layout::{NamedPattern, Pattern, VersionName, parse_size};
+use cep_layout::{NamedPattern, Pattern, parse_size};
 use cep_peer::{Destination, GetRequest, PeerOptions, Query, StreamOptions, WaitLimits};
 
 use crate::arguments::{PeerArguments, parse_duration, read_selection_file};
 use crate::exit::build_invalid_error;
+use crate::paths::VersionUrl;
 
 const DETAILS: &str = "\
 With ranges, the output is their union, packed in ascending order of file name and offset. Without
-ranges it is the file itself, or a directory tree for several files or a directory.
+ranges it is the file itself, or a directory tree for several files, a directory or a glob.
 
 Examples:
   cep get ocean@v1 --output ocean
   cep get ocean@v1 thetao.bin --range 354716:640:2880:120:1036800:26 --output basin.bin
+  cep get 'cep://ocean@v1/day-0*.nc' --output days
   cep get ocean@v1 thetao.bin --output - | ./analyze
   cep get ocean@v1 --selection chunks.csv --output chunks.bin --wait-for-version -- ./analyze
 
@@ -31,10 +33,10 @@ With COMMAND and a complete output, it is the status of COMMAND.";
 #[derive(clap::Args)]
 #[command(after_help = DETAILS)]
 pub struct Arguments {
-    /// The sealed version
+    /// The sealed version, or a URL cep://NAME@VERSION/FILE
     #[arg(value_name = "NAME@VERSION")]
-    pub version: VersionName,
-    /// Files or directories of the version [default: all]
+    url: VersionUrl,
+    /// Files, directories or globs of the version, or further URLs [default: all]
     #[arg(value_name = "FILE")]
     files: Vec<String>,
     /// Run COMMAND when the output is complete, and relay until it ends; CEP_OUTPUT has the path
@@ -163,8 +165,8 @@ impl Arguments {
             pattern,
         }));
         let query = Query {
-            version: self.version.clone(),
-            paths: self.files.clone(),
+            version: self.url.version.clone(),
+            paths: self.url.list_paths(&self.files)?,
             patterns,
         };
         Ok((query, titles))

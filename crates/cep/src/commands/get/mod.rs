@@ -3,6 +3,7 @@
 mod arguments;
 mod command;
 mod dry_run;
+mod globs;
 mod json;
 mod reporter;
 mod stdout;
@@ -185,7 +186,7 @@ async fn download(
     // The file may be a pipe, or on a blocked disk.
     let config = config.clone();
     let config = runtime.spawn_blocking(move || config.load()).await??;
-    let (query, mut titles) = arguments.load_query().await?;
+    let (mut query, mut titles) = arguments.load_query().await?;
     titles::retain_possible_paths(&mut titles);
     if arguments.batch.wait_for_version {
         let client = SchedulerClient::for_task(&config, &peer)?;
@@ -202,6 +203,7 @@ async fn download(
         };
         wait_for_version(&client, &query.version, reporter, is_resumable).await?;
     }
+    globs::expand_globs(&config, &mut query, &titles, arguments.output.clone()).await?;
     titles::check_titles(&config, arguments, &query, &mut titles).await?;
     let Some(output) = arguments
         .output

@@ -35,7 +35,7 @@ pub async fn check_titles(
         cep_transport::run_on_thread("cep-state", has_state).await
     };
     let entries = tokio::select! {
-        resolution = catalog::resolve(&client, &arguments.version, titles) => resolution?.entries,
+        resolution = catalog::resolve(&client, &query.version, titles) => resolution?.entries,
         Ok(true) = detect_rerun => return Ok(()),
     };
     match entries.iter().position(Option::is_some) {

@@ -1,0 +1,136 @@
+//! Paths within a version on the command line: as arguments, in `cep://` URLs, and as globs.
+
+use std::str::FromStr;
+
+use cep_layout::{LayoutError, VersionName, trim_path};
+use cep_messages::catalog::PathEntry;
+use cep_peer::{Error, SchedulerClient, catalog};
+use glob::{MatchOptions, Pattern};
+
+const URL_PREFIX: &str = "cep://";
+const WILDCARDS: [char; 3] = ['*', '?', '['];
+/// As in a shell, a wildcard matches neither a slash nor the dot of a hidden name.
+const MATCH_OPTIONS: MatchOptions = MatchOptions {
+    case_sensitive: true,
+    require_literal_separator: true,
+    require_literal_leading_dot: true,
+};
+
+/// `[cep://]NAME@VERSION[/PATH]`. As in Python, the path is not percent-encoded.
+#[derive(Clone, Debug)]
+pub struct VersionUrl {
+    pub version: VersionName,
+    path: Option<String>,
+}
+
+impl FromStr for VersionUrl {
+    type Err = LayoutError;
+
+    fn from_str(text: &str) -> Result<Self, LayoutError> {
+        let text = text.strip_prefix(URL_PREFIX).unwrap_or(text);
+        let (version, path) = text.split_once('/').unwrap_or((text, ""));
+        Ok(Self {
+            version: version.parse()?,
+            path: (!path.is_empty()).then(|| path.to_owned()),
+        })
+    }
+}
+
+impl VersionUrl {
+    /// Returns its own path, if any, and those of the `arguments` that follow it.
+    pub fn list_paths(&self, arguments: &[String]) -> Result<Vec<String>, Error> {
+        let convert = |argument: &String| {
+            if !argument.starts_with(URL_PREFIX) {
+                return match &self.path {
+                    None => Ok(argument.clone()),
+                    Some(path) => Err(Error::invalid(format_args!(
+                        "it is unclear whether {argument:?} is relative to {path:?}; pass {URL_PREFIX} \
+                         URLs only, or {} and then paths",
+                        self.version
+                    ))),
+                };
+            }
+            match argument.parse().map_err(Error::invalid)? {
+                Self { version, path } if version == self.version => Ok(path.unwrap_or_default()),
+                _ => Err(Error::invalid(format_args!(
+                    "{argument:?} is not in version {}; a command reads one version",
+                    self.version
+                ))),
+            }
+        };
+        let own_path = self.path.iter().cloned().map(Ok);
+        own_path.chain(arguments.iter().map(convert)).collect()
+    }
+}
+
+pub fn has_wildcard(path: &str) -> bool {
+    path.contains(WILDCARDS)
+}
+
+/// Returns the files and directories that `glob` matches, without those inside a matching directory.
+/// Returns `None` if it is no glob: it has no wildcard, or is the name of a file or directory.
+pub async fn match_glob(
+    client: &SchedulerClient,
+    version: &VersionName,
+    glob: &str,
+) -> Result<Option<Vec<PathEntry>>, Error> {
+    let glob = trim_path(glob);
+    let Some(wildcard_index) = glob.find(WILDCARDS) else {
+        return Ok(None);
+    };
+    let (directory, rest) = glob.split_at(
+        glob[..wildcard_index]
+            .rfind('/')
+            .map_or(0, |index| index + 1),
+    );
+    let resolution =
+        catalog::resolve(client, version, &[glob, directory].map(str::to_owned)).await?;
+    let entries = match &resolution.entries[..] {
+        [Some(_), _] => return Ok(None),
+        [None, Some(entry)] if entry.length.is_none() => {
+            catalog::list_directory(client, resolution.version.id, directory, rest.contains('/'))
+                .await?
+        }
+        _ => Vec::new(),
+    };
+    let describe = |cause: &dyn std::fmt::Display| {
+        Error::invalid(format_args!(
+            "version {version} has no file or directory {glob:?}, {cause}"
+        ))
+    };
+    let pattern = Pattern::new(rest)
+        .map_err(|error| describe(&format_args!("and it is no valid glob: {}", error.msg)))?;
+    match select_matches(entries, directory.len(), &pattern) {
+        matches if matches.is_empty() => Err(describe(&"and none that matches it")),
+        matches => Ok(Some(matches)),
+    }
+}
+
+/// Selects those of the sorted `entries`, or of their ancestors, whose paths match `pattern` after
+/// `prefix_length` bytes.
+fn select_matches(
+    entries: Vec<PathEntry>,
+    prefix_length: usize,
+    pattern: &Pattern,
+) -> Vec<PathEntry> {
+    let mut matches: Vec<PathEntry> = Vec::new();
+    for mut entry in entries {
+        let name = &entry.path[prefix_length..];
+        let mut ends = name
+            .match_indices('/')
+            .map(|(index, _)| index)
+            .chain([name.len()]);
+        let Some(end) = ends.find(|&end| pattern.matches_with(&name[..end], MATCH_OPTIONS)) else {
+            continue;
+        };
+        if end < name.len() {
+            entry.path.truncate(prefix_length + end);
+            entry.length = None;
+        }
+        match matches.last_mut() {
+            Some(last) if last.path == entry.path => last.files.end = entry.files.end,
+            _ => matches.push(entry),
+        }
+    }
+    matches
+}
