@@ -20,7 +20,14 @@ from pathlib import Path
 
 import netCDF4
 import numpy as np
-from file_tree_harness import MIB, count_sent_bytes, create_content, start_server
+from file_tree_harness import (
+    MIB,
+    count_sent_bytes,
+    create_content,
+    start_mount,
+    start_server,
+    write_files,
+)
 from python_harness import BINARY, Cluster, start_cluster
 
 from measure import Command, Sample, measure_time, run_command, run_concurrently
@@ -28,6 +35,9 @@ from nginx import CERTIFICATE_FILE, start_nginx
 
 DAY_COUNT = 16
 LARGE_BYTES = 4096 * MIB
+SMALL_FILE_COUNT = 20_000
+HOT_BYTES = 128 * MIB
+HOT_RATE = 20_000_000
 SHAPE = {"time": 1, "lev": 30, "lat": 360, "lon": 720}
 
 
@@ -133,23 +143,42 @@ class Benchmark:
         return ["dd", f"if={root}/large", "bs=1M"]
 
 
+def time_hot_region() -> None:
+    """32 mounts read one region. Limits per request stand in for links, which favors cep."""
+    os.environ |= dict.fromkeys(["CEP_UPLOAD_LIMIT", "CEP_DOWNLOAD_LIMIT"], str(HOT_RATE))
+    with start_cluster(node_count=2) as cluster, contextlib.ExitStack() as stack:
+        version = cluster.create_version(
+            write_files(cluster, {"a": create_content(HOT_BYTES) * 3}), (0, 1)
+        )
+        paths = [stack.enter_context(start_mount(cluster)) / version / "a" for _ in range(32)]
+        options = ["bs=512k", "skip=100", f"count={HOT_BYTES >> 19}"]
+        with measure_time() as sample:
+            run_concurrently([["dd", f"if={path}", *options] for path in paths])
+        copy_count = (count_sent_bytes(cluster, 0) + count_sent_bytes(cluster, 1)) / HOT_BYTES
+    print(f"hot: {sample.wall_s * HOT_RATE / HOT_BYTES:.2f} x floor, {copy_count:.2f} copies")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("cases", nargs="*", default=["ncks", "large"], help="ncks, large")
+    parser.add_argument("cases", nargs="*", default=["ncks", "large", "small", "hot"])
     parser.add_argument("--repeats", type=int, default=5)
     arguments = parser.parse_args()
     # The idle threads of BLAS would dominate the CPU time of ncks.
     os.environ |= {"CEP_LOG": "error", "OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1"}
     with start_cluster() as cluster, contextlib.ExitStack() as stack:
-        source = cluster.create_directory()
+        source = write_files(cluster, {"empty": b""})
         if "ncks" in arguments.cases:
             write_days(source / "nc3", "NETCDF3_64BIT_OFFSET")
             write_days(source / "nc4", "NETCDF4")
         if "large" in arguments.cases:
             with open(source / "large", "wb") as file:
                 file.writelines([create_content(64 * MIB)] * (LARGE_BYTES // (64 * MIB)))
+        if "small" in arguments.cases:
+            (source / "small").mkdir()
+            for index in range(SMALL_FILE_COUNT):
+                (source / f"small/{index}").write_bytes(create_content(5000, index))
         benchmark = Benchmark(cluster, source, arguments.repeats)
         http_url = stack.enter_context(start_nginx(source, cluster.directory / "http"))
         https_url = stack.enter_context(
@@ -183,6 +212,14 @@ def main() -> None:
                     [benchmark.build_large_command(root)], is_piped=root == "cep get"
                 ),
             )
+        if "small" in arguments.cases:
+            benchmark.compare_interfaces(
+                f"tar of {SMALL_FILE_COUNT} files",
+                build_controls({"local disk": str(source)}) | {"mount": benchmark.start_mount},
+                lambda root: run_concurrently([["tar", "-c", "-C", root, "small"]], is_piped=True),
+            )
+    for _ in range(arguments.repeats * ("hot" in arguments.cases)):
+        time_hot_region()
 
 
 if __name__ == "__main__":

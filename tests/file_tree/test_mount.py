@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -147,3 +148,16 @@ def test_bad_arguments_are_refused(cluster: Cluster, tmp_path: Path) -> None:
     ]:
         result = cluster.run_command("mount", *arguments, check=False)
         assert result.returncode == 2 and message in result.stderr
+
+
+def test_small_files_in_order_are_read_ahead(cluster: Cluster, mountpoint: Path) -> None:
+    files = {
+        f"{index // 50}/{index:03}": create_content(20_000 + index, index) for index in range(200)
+    }
+    root = mountpoint / cluster.create_version(write_files(cluster, files))
+    initial_bytes, names = count_sent_bytes(cluster, 0), list(files)
+    assert all((root / name).read_bytes() == files[name] for name in names[:100])
+    deadline = time.monotonic() + 20
+    while count_sent_bytes(cluster, 0) - initial_bytes < 115 * 20_000:
+        assert time.monotonic() < deadline
+    assert all((root / name).read_bytes() == files[name] for name in names[100:])

@@ -34,7 +34,7 @@ const MAX_NAME_BYTES: u32 = 255;
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 1024;
 
 pub struct Filesystem {
-    namespace: Namespace,
+    namespace: Arc<Namespace>,
     options: MountOptions,
     mounted_at: SystemTime,
     inodes: InodeTable,
@@ -61,7 +61,7 @@ fn get_entry_timeout(parent: INodeNo) -> &'static Duration {
 impl Filesystem {
     pub fn new(namespace: Namespace, options: MountOptions) -> Self {
         Self {
-            namespace,
+            namespace: Arc::new(namespace),
             options,
             mounted_at: SystemTime::now(),
             inodes: InodeTable::default(),

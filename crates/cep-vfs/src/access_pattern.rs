@@ -15,6 +15,8 @@ const MAX_RUN_COUNT: usize = 16;
 const MIN_FIRST_READ_BYTES: u64 = 128 << 10;
 /// A run of this length is predicted to continue for 1.5 times its length, a shorter one for half.
 const LONG_RUN_BYTES: u64 = 8 << 20;
+/// Up to this many bytes, a run is predicted to continue for twice its length, which saves round trips.
+const MAX_STARTUP_BYTES: u64 = 192 << 10;
 /// A run of this length is predicted to continue to the end of the file.
 const UNBOUNDED_RUN_BYTES: u64 = 64 << 20;
 /// The limit of [`Prediction::lead`], and of the whole prediction of a series.
@@ -174,7 +176,10 @@ fn predict_run(run: &Range<u64>) -> Prediction {
     let (lead_bytes, end) = match count_bytes(run) {
         UNBOUNDED_RUN_BYTES.. => (MAX_LEAD_BYTES, u64::MAX),
         length @ LONG_RUN_BYTES.. => (length / 2, run.end + length / 2 * 3),
-        length => (length / 4, run.end + length / 2),
+        length => {
+            let batch_bytes = (length / 2).max(MAX_STARTUP_BYTES.min(2 * length));
+            (batch_bytes / 2, run.end + batch_bytes)
+        }
     };
     Prediction::from_range(run.end, lead_bytes, end)
 }

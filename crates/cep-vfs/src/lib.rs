@@ -11,6 +11,7 @@ mod fetch;
 mod listing;
 mod namespace;
 mod open_file;
+mod small_files;
 mod version;
 
 pub use cep_layout::FileId;

@@ -23,7 +23,7 @@ pub struct Namespace {
     pub(crate) client: Client,
     pub(crate) pages: PageCache,
     versions: Mutex<FxHashMap<VersionName, Arc<Version>>>,
-    fetcher: Arc<Fetcher>,
+    pub(crate) fetcher: Arc<Fetcher>,
 }
 
 impl Namespace {
@@ -119,11 +119,16 @@ impl Namespace {
     }
 
     /// Opens `entry`, which [`Self::find_entry`] or a listing of `version` has returned.
-    pub fn open_file(&self, version: &Arc<Version>, entry: &PathEntry) -> Result<OpenFile, Error> {
+    pub fn open_file(
+        self: &Arc<Self>,
+        version: &Arc<Version>,
+        entry: &PathEntry,
+    ) -> Result<OpenFile, Error> {
         let length = entry.length.ok_or_else(|| {
             let (path, name) = (&entry.path, version.name());
             Error::absent(format_args!("{path:?} of version {name} is a directory"))
         })?;
+        self.read_following_files(version, entry);
         Ok(OpenFile::new(self.fetcher.open(version, entry, length)))
     }
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::Error;
+use crate::small_files::FileSequence;
 
 /// The use of a version whose status is this old refreshes it in the background. A front end may
 /// let the kernel cache a result for this long.
@@ -27,6 +28,7 @@ const FIRST_MODIFICATION_TIME: Duration = Duration::from_secs(946_684_800);
 pub struct Version {
     index: u32,
     info: VersionInfo,
+    pub(crate) file_sequence: Mutex<FileSequence>,
     scheduler: SchedulerClient,
     status: Mutex<Status>,
     refresh_lock: Arc<tokio::sync::Mutex<()>>,
@@ -49,6 +51,7 @@ impl Version {
                 checked_at: Instant::now(),
             }),
             info,
+            file_sequence: Mutex::default(),
             scheduler,
             refresh_lock: Arc::default(),
         }

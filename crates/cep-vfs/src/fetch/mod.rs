@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::access_pattern::{MAX_LEAD_BYTES, Prediction};
 use crate::block_cache::{BlockCache, FileKey};
 use crate::{Error, Version};
-use transfer::StreamBudget;
+use transfer::{PieceSize, StreamBudget};
 
 /// Fetches are rounded to this size, which is the unit in which a holder reads and hashes.
 const ALIGNMENT_BYTES: u64 = 16 << 10;
@@ -45,8 +45,9 @@ pub(crate) type FetchTask = Arc<AbortOnDropHandle<()>>;
 /// What all files share.
 pub(crate) struct Fetcher {
     client: Client,
-    cache: Mutex<BlockCache>,
+    pub cache: Mutex<BlockCache>,
     streams: StreamBudget,
+    piece_size: PieceSize,
     files: Mutex<FxHashMap<FileKey, Weak<SharedFile>>>,
     /// When a read of each file last failed without a leader. That outlives the open file.
     leaderless_failures: Mutex<FxHashMap<FileKey, Instant>>,
@@ -59,6 +60,7 @@ impl Fetcher {
             client,
             cache: Mutex::new(BlockCache::new(memory_bytes / 2)),
             streams: StreamBudget::new(memory_bytes / 2),
+            piece_size: PieceSize::default(),
             files: Mutex::default(),
             leaderless_failures: Mutex::default(),
         }

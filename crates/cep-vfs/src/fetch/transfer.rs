@@ -1,6 +1,7 @@
 //! Moves the bytes of a fetch from the cluster to the cache: in small reads, or as one stream.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cep_layout::{NamedPattern, Pattern, RangeSet};
@@ -16,9 +17,12 @@ use super::SharedFile;
 const MIN_STREAM_BYTES: u64 = 8 << 20;
 /// The limit of the window of one stream.
 const MAX_WINDOW_BYTES: u64 = 128 << 20;
-/// The limit of one read of a smaller read-ahead, and of the concurrent ones.
-const PIECE_BYTES: u64 = 1 << 20;
+/// The bounds of one read of a smaller read-ahead, and the limit of the concurrent ones.
+const MIN_PIECE_BYTES: u64 = 16 << 10;
+const MAX_PIECE_BYTES: u64 = 1 << 20;
 const MAX_PIECE_COUNT: usize = 4;
+/// The time that such a read should take. It is well below the timeout of the reads that wait for it.
+const PIECE_DURATION: Duration = Duration::from_millis(500);
 /// The limit of the unread bytes that one read-ahead puts into the cache.
 const MAX_UNREAD_BYTES: u64 = 8 << 20;
 /// A read-ahead ends after this long without a read, or after the shorter time if other streams
@@ -52,6 +56,33 @@ impl StreamBudget {
             .clone()
             .try_acquire_many_owned(permit_count as u32)
             .ok()
+    }
+}
+
+/// The size of the reads of a read-ahead. It shrinks on a slow path, where the wait for a large one
+/// would time out, and its bytes be fetched twice.
+pub(super) struct PieceSize(AtomicU64);
+
+impl Default for PieceSize {
+    fn default() -> Self {
+        Self(MAX_PIECE_BYTES.into())
+    }
+}
+
+impl PieceSize {
+    fn get_bytes(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    fn record_read(&self, byte_count: u64, duration: Duration) {
+        let timely_bytes = (byte_count as f64 * PIECE_DURATION.div_duration_f64(duration)) as u64;
+        // The rate of a quick read is only a lower bound.
+        let size = match duration > PIECE_DURATION / 2 {
+            true => timely_bytes,
+            false => timely_bytes.max(self.get_bytes()),
+        };
+        let size = size.clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        (self.0).store(size - size % MIN_PIECE_BYTES, Ordering::Relaxed);
     }
 }
 
@@ -90,7 +121,9 @@ impl SharedFile {
     /// Fetches `ranges` with one read, which needs no scheduler if their holders answer.
     async fn transfer_piece(&self, id: u64, ranges: &RangeSet) -> Result<(), ClientError> {
         let read = Read::patterns(&self.path, convert_to_patterns(ranges)?);
+        let started_at = Instant::now();
         let packed = self.fetcher.client.read(self.version.name(), read).await?;
+        (self.fetcher.piece_size).record_read(packed.len() as u64, started_at.elapsed());
         self.store_bytes(id, ranges, packed);
         Ok(())
     }
@@ -110,7 +143,7 @@ impl SharedFile {
                 .await;
         }
         let pieces = stream::unfold((0, positions), |(offset, mut positions)| async move {
-            let piece = take_prefix(ranges, offset, PIECE_BYTES);
+            let piece = take_prefix(ranges, offset, self.fetcher.piece_size.get_bytes());
             let bounds = piece.bounds()?;
             let has_reader = self
                 .wait_for_reader(ranges, bounds.start, &mut positions)
