@@ -54,6 +54,7 @@ pub struct PathState {
     /// The time since the last acknowledgement, if the kernel is repeating a segment. The peer's
     /// kernel also acknowledges while its process is paused, and while its window is zero.
     pub unacknowledged_duration: Option<Duration>,
+    pub min_round_trip: Duration,
 }
 
 /// Returns the state of the path of a connected `socket`.
@@ -71,6 +72,7 @@ pub fn get_path_state(socket: impl AsFd) -> io::Result<PathState> {
     // A segment that has no route is not sent, and is repeated by the timer of window probes.
     let is_repeating = info.tcpi_retransmits > 0 || info.tcpi_probes > 0;
     Ok(PathState {
+        min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         received_bytes: info.tcpi_bytes_received,
         unacknowledged_duration: is_repeating
             .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into())),

@@ -12,11 +12,11 @@ use cep_messages::dispatch::Rank;
 use super::admission::{CONGESTED_PULL_BYTES, NEW_HOLDER_DURATION};
 use super::assignment::AssignmentKey;
 use super::sources::SourceState;
-use super::window::{PullLimits, get_queue_extension};
+use super::window::{
+    MAX_QUEUED_BYTES, PullLimits, get_queue_extension, get_source_pull_limit, get_window_limit,
+};
 use super::{Action, ClaimedBlock, Worker};
 
-/// The limit of the outstanding pulls of one source.
-const MAX_SOURCE_PULL_COUNT: usize = 32;
 /// The unused time that a download limit carries over.
 const LIMIT_BURST: Duration = Duration::from_millis(20);
 
@@ -52,7 +52,12 @@ impl Worker {
     /// Gives the free window to the assignments in order of priority.
     pub(super) fn issue_pulls(&mut self, now: Duration) {
         self.may_pull = false;
-        let recent_bytes = self.window.get_bytes(now, self.get_horizon_extension());
+        let extension = self.get_horizon_extension();
+        let mut recent_bytes = self.window.get_bytes(now, extension);
+        if recent_bytes > MAX_QUEUED_BYTES {
+            let path_bytes = self.sources.count_path_bytes(now, extension);
+            recent_bytes = recent_bytes.min(get_window_limit(path_bytes));
+        }
         let limits = PullLimits::new(
             recent_bytes,
             self.rate_meter.get_bytes_per_s(),
@@ -172,6 +177,7 @@ impl Worker {
         let extension = self.get_horizon_extension();
         let source = self.open_source(now, address);
         let recent_bytes = source.window.get_bytes(now, extension);
+        let pull_limit = get_source_pull_limit(source.window.get_path_bytes(now, extension));
         let (pull_count, outstanding_bytes) = (source.pull_count, source.outstanding_bytes);
         let window_bytes = limits.get_source_window_bytes(recent_bytes);
         // Deferred pulls of one assignment must not block another, whose rank may be lower.
@@ -179,8 +185,7 @@ impl Worker {
             let mut pulls = self.pulls.values().filter(|pull| pull.address == address);
             pulls.all(|pull| pull.is_deferred && pull.assignment != key)
         };
-        pull_count < MAX_SOURCE_PULL_COUNT
-            && (outstanding_bytes < window_bytes || is_blocked_by_others())
+        pull_count < pull_limit && (outstanding_bytes < window_bytes || is_blocked_by_others())
     }
 
     /// Returns the state of the source at `address`, for which it may close another connection.

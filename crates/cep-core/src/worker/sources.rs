@@ -131,6 +131,14 @@ impl Sources {
         self.states.get_mut(&address)
     }
 
+    /// Returns the bytes that the paths of all sources hold. `extension` is that of their windows.
+    pub fn count_path_bytes(&mut self, now: Duration, extension: Duration) -> u64 {
+        let windows = self.states.values_mut().map(|state| &mut state.window);
+        windows
+            .map(|window| window.get_path_bytes(now, extension))
+            .sum()
+    }
+
     /// Returns whether `address` has a connection, or can have one.
     pub fn can_open(&self, address: SocketAddr) -> bool {
         self.states.len() < MAX_SOURCE_COUNT

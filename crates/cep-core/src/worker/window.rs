@@ -28,8 +28,14 @@ const SLOW_PULL_BYTES: u64 = 8 << 10;
 /// below every base window, so that they cannot block a pull of a lower rank.
 const DEFERRED_DIVISOR: u64 = 4;
 const MAX_DEFERRED_WINDOW_BYTES: u64 = 24 << 10;
-/// The limit of the recent deliveries that count toward the receiver's window.
-const MAX_WINDOW_BYTES: u64 = 64 << 20;
+/// The recent deliveries count toward the receiver's window up to this many bytes, plus this many
+/// times the bytes that its paths hold. A larger queue would only wait in memory.
+pub(super) const MAX_QUEUED_BYTES: u64 = 64 << 20;
+const PATH_BYTES_FACTOR: u64 = 3;
+/// The limit of the window, and so of the responses that can wait for a blocked disk.
+const MAX_WINDOW_BYTES: u64 = 1 << 30;
+/// The limit of the outstanding pulls of a source whose path holds few bytes.
+const BASE_SOURCE_PULL_COUNT: usize = 32;
 /// The bounds of the data in one pull.
 const MIN_PULL_BYTES: u64 = GROUP_BYTES;
 const MAX_PULL_BYTES: u64 = 1 << 20;
@@ -60,6 +66,17 @@ const PEAK_DECAY: f64 = 0.98;
 pub fn get_queue_extension(bytes_per_s: u64) -> Duration {
     let Range { start, end } = FAST_BYTES_PER_S;
     FAST_QUEUE_EXTENSION.mul_f64(((bytes_per_s as f64 - start) / (end - start)).clamp(0.0, 1.0))
+}
+
+/// Returns the limit of the recent deliveries that count toward the window of a receiver whose paths
+/// hold `path_bytes`.
+pub(super) fn get_window_limit(path_bytes: u64) -> u64 {
+    MAX_QUEUED_BYTES + PATH_BYTES_FACTOR * path_bytes
+}
+
+/// Returns the limit of the outstanding pulls of a source whose path holds `path_bytes`.
+pub(super) fn get_source_pull_limit(path_bytes: u64) -> usize {
+    BASE_SOURCE_PULL_COUNT + (PATH_BYTES_FACTOR * path_bytes / MAX_PULL_BYTES) as usize
 }
 
 /// The sizes of a receiver's window and of its next pulls.
@@ -170,6 +187,13 @@ impl DeliveryWindow {
         }
         self.delivered_bytes
     }
+
+    /// Returns the product of the recent rate and the shortest round trip.
+    pub fn get_path_bytes(&mut self, now: Duration, extension: Duration) -> u64 {
+        let round_trip = self.min_round_trip.unwrap_or_default();
+        let share = round_trip.div_duration_f64(self.get_horizon() + extension);
+        (self.get_bytes(now, extension) as f64 * share) as u64
+    }
 }
 
 /// The highest recently sustained download rate.
@@ -245,6 +269,24 @@ mod tests {
         };
         assert_eq!(get_limits(4_000_000), (6, 32 << 10));
         assert_eq!(get_limits(125_000_000), (23, 1 << 20));
+    }
+
+    #[test]
+    fn limits_grow_with_the_bytes_in_the_path_and_not_with_the_rate_alone() {
+        // One delivery of 1 MiB per millisecond.
+        let get_limits = |round_trip| {
+            let mut window = DeliveryWindow::default();
+            for time_ms in 1..=1000 {
+                window.record_delivery(Duration::from_millis(time_ms), 1 << 20, round_trip);
+            }
+            let path_bytes = window.get_path_bytes(Duration::from_secs(1), FAST_QUEUE_EXTENSION);
+            (
+                get_window_limit(path_bytes) >> 20,
+                get_source_pull_limit(path_bytes),
+            )
+        };
+        assert_eq!(get_limits(Duration::from_micros(200)), (64, 32));
+        assert_eq!(get_limits(Duration::from_millis(80)), (304, 272));
     }
 
     #[test]

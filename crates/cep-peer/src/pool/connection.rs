@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cep_core::monitor::{ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL, SUSPICION_TIMEOUT};
 use cep_transport::executor::ConnectionTask;
-use cep_transport::{SharedStream, get_path_state};
+use cep_transport::{PathState, SharedStream, get_path_state};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -80,6 +80,13 @@ impl Connection {
         matches!(self.phase, Phase::Open(_))
     }
 
+    pub fn get_path_state(&self) -> Option<PathState> {
+        match &self.phase {
+            Phase::Open(stream) => stream.with_socket(|socket| get_path_state(socket)).ok(),
+            Phase::Connecting | Phase::Handshaking => None,
+        }
+    }
+
     /// Returns whether its source owes a handshake or an answer.
     pub fn is_waiting(&self) -> bool {
         !self.is_open() || self.pipeline.is_waiting()
@@ -110,10 +117,7 @@ impl Connection {
         if self.pipeline.has_reader() {
             self.used_at = now;
         }
-        let path = match &self.phase {
-            Phase::Open(stream) => stream.with_socket(|socket| get_path_state(socket)).ok(),
-            Phase::Connecting | Phase::Handshaking => None,
-        };
+        let path = self.get_path_state();
         let kernel_bytes = path.map(|path| path.received_bytes);
         let previous_bytes = std::mem::replace(&mut self.kernel_bytes, kernel_bytes);
         let mut finding = None;

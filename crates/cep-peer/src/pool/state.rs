@@ -18,9 +18,17 @@ use super::request::{Event, Lane, Request, Route};
 /// A connection is closed once no reader has used it for this long.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The outstanding bytes from which readers spread over several connections to a source, and from
-/// which even one reader does. A source reads no more than the latter ahead for one connection.
+/// which even one reader does.
 const SHARED_CONNECTION_BYTES: u64 = 1 << 20;
-const FAST_CONNECTION_BYTES: u64 = 8 << 20;
+const FAST_CONNECTION_BYTES: u64 = 4 << 20;
+/// A long path gets a connection for each this many bytes that it holds. With Linux's default send
+/// buffer of 4 MiB, a connection can have three times as many in flight, so their number triples with
+/// each round of handshakes while they limit the rate.
+const PATH_BYTES_PER_CONNECTION: u64 = 1 << 20;
+/// The time that a fast reader's window covers beyond the round trip.
+const WINDOW_QUEUE_DURATION: Duration = Duration::from_millis(200);
+/// The limit of the connections to a source that carry pulls at the same time.
+const MAX_PARALLEL_CONNECTION_COUNT: usize = 32;
 
 /// Identifies a connection.
 #[derive(Clone, Copy)]
@@ -57,6 +65,8 @@ struct SourceEntry {
     bulk_reader_count: usize,
     /// When any of them last received payload.
     delivered_at: Duration,
+    /// The shortest round trip of the last handshake.
+    round_trip: Duration,
 }
 
 impl SourceEntry {
@@ -71,7 +81,8 @@ impl SourceEntry {
         let usable = eligible.clone().filter(|(_, connection)| {
             !connection.is_stalled(now) && !connection.pipeline.is_full()
         });
-        let least_loaded = usable.min_by_key(|(_, connection)| connection.pipeline.count_pulls());
+        // A handshake takes two round trips, in which the open connections must stay busy.
+        let least_loaded = usable.min_by_key(|(_, it)| (!it.is_open(), it.pipeline.count_pulls()));
         // A reader that is waiting opens no further connection, so failure adds no load.
         let awaited = || {
             let mut stalled = eligible.filter(|(_, connection)| connection.is_stalled(now));
@@ -80,21 +91,32 @@ impl SourceEntry {
         least_loaded.or_else(awaited).map(|(index, _)| index)
     }
 
-    /// Returns whether connection `index` is so busy that another one would let a further thread
-    /// decrypt. Each reader may have one, and a fast reader two. See `journal/data-path.md`.
+    /// Returns whether connection `index`, the least loaded one, is so busy that another would let a
+    /// further thread decrypt, or put more bytes into a long path. See `journal/data-executor.md`.
     fn needs_parallel_connection(&self, now: Duration, route: &Route, index: usize) -> bool {
-        let limit = match self.connections[index].pipeline.get_sent_bytes() {
-            ..SHARED_CONNECTION_BYTES => return false,
-            SHARED_CONNECTION_BYTES..FAST_CONNECTION_BYTES => self.bulk_reader_count,
-            _ => 2 * self.bulk_reader_count,
+        let connection = &self.connections[index];
+        if route.lane != Lane::Bulk || connection.is_stalled(now) {
+            return false;
+        }
+        let count_threads = || count_connection_threads(&route.runtime);
+        let thread_count = match connection.pipeline.get_sent_bytes() {
+            ..SHARED_CONNECTION_BYTES => 1,
+            SHARED_CONNECTION_BYTES..FAST_CONNECTION_BYTES => {
+                count_threads().min(self.bulk_reader_count)
+            }
+            _ => count_threads(),
         };
-        let eligible = self
-            .connections
-            .iter()
-            .filter(|connection| route.can_use(connection));
-        route.lane == Lane::Bulk
-            && !self.connections[index].is_stalled(now)
-            && eligible.count() < limit.min(count_connection_threads(&route.runtime))
+        let eligible = self.connections.iter().filter(|it| route.can_use(it));
+        let window_bytes: u64 = eligible
+            .clone()
+            .map(|it| it.pipeline.get_sent_bytes())
+            .sum();
+        let path_share =
+            (self.round_trip).div_duration_f64(self.round_trip + WINDOW_QUEUE_DURATION);
+        let path_bytes = (window_bytes as f64 * path_share) as u64;
+        let needed_count =
+            thread_count.max(path_bytes.div_ceil(PATH_BYTES_PER_CONNECTION) as usize);
+        eligible.count() < needed_count.min(MAX_PARALLEL_CONNECTION_COUNT)
     }
 }
 
@@ -226,12 +248,17 @@ impl PoolState {
     }
 
     pub fn set_phase(&mut self, now: Duration, key: ConnectionKey, phase: Phase) {
-        let entry = self.sources.get_mut(&key.source);
-        let mut connections = entry.into_iter().flat_map(|entry| &mut entry.connections);
+        let Some(entry) = self.sources.get_mut(&key.source) else {
+            return;
+        };
+        let mut connections = entry.connections.iter_mut();
         let Some(connection) = connections.find(|connection| connection.id == key.id) else {
             return;
         };
         connection.phase = phase;
+        if let Some(path) = connection.get_path_state() {
+            entry.round_trip = path.min_round_trip;
+        }
         if connection.is_open() {
             connection.record_input(now);
             (connection.pipeline).notify_readers(now, || Event::Activity, &mut self.outbox);
