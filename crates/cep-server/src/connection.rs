@@ -73,6 +73,8 @@ struct PendingPull {
     received_at: Instant,
     /// When to report it as deferred, unless that has been done.
     defer_at: Option<Instant>,
+    /// Whether `defer_at` is set only after a relay has read the response, which it may send at once.
+    is_deferral_postponed: bool,
     stage: Stage,
     is_cancelled: bool,
 }
@@ -378,9 +380,12 @@ impl<'a> Responder<'a> {
         if !matches!(origin, Origin::Relay(_)) && !state.send_queue.has_backlog() {
             defer_at += DEFERRAL_DELAY;
         }
+        let mut is_deferral_postponed = false;
         let stage = match (origin, pull.clone()) {
             (Origin::Relay(receiver), pull) if receiver.get_store().is_on_disk() => {
-                let reservation = self.reserve_memory(&pull);
+                is_deferral_postponed =
+                    !state.send_queue.has_backlog() && !relay::must_wait(&*receiver, &pull);
+                let reservation = self.reserve_memory(&pull, true);
                 Stage::Waiting(self.start_operation(async move {
                     let lacking = relay::wait_for_leaves(&*receiver, &pull).await;
                     let reservation = reservation.await;
@@ -396,7 +401,7 @@ impl<'a> Responder<'a> {
             }
             (Origin::Relay(receiver), _) => Stage::Relayed(receiver, Vec::new()),
             (Origin::Holder(holder), pull) => {
-                let reservation = self.reserve_memory(&pull);
+                let reservation = self.reserve_memory(&pull, false);
                 Stage::Waiting(self.start_operation(async move {
                     let reservation = reservation.await;
                     let response = holder.read(pull, &state.send_queue).await;
@@ -404,7 +409,7 @@ impl<'a> Responder<'a> {
                 }))
             }
             (Origin::Cache(cache), pull) => {
-                let reservation = self.reserve_memory(&pull);
+                let reservation = self.reserve_memory(&pull, false);
                 Stage::Waiting(self.start_operation(async move {
                     let reservation = reservation.await;
                     let response = cache.clone().read_blocks(&pull).await.into_iter().collect();
@@ -419,7 +424,8 @@ impl<'a> Responder<'a> {
             pull,
             key,
             received_at: now,
-            defer_at: Some(defer_at),
+            defer_at: (!is_deferral_postponed).then_some(defer_at),
+            is_deferral_postponed,
             is_cancelled: false,
             stage,
         });
@@ -429,8 +435,9 @@ impl<'a> Responder<'a> {
     fn reserve_memory(
         &self,
         pull: &Pull,
+        is_relayed: bool,
     ) -> OptionFuture<impl Future<Output = Reservation> + use<>> {
-        let reserve = || self.memory.reserve(count_pull_bytes(pull));
+        let reserve = || self.memory.reserve(count_pull_bytes(pull), is_relayed);
         (!pull.is_test).then(reserve).into()
     }
 
@@ -445,6 +452,9 @@ impl<'a> Responder<'a> {
             Outcome::Advanced(key, stage) => {
                 if let Some(pending) = self.pulls.iter_mut().find(|pending| pending.key == key) {
                     pending.stage = stage;
+                    if pending.is_deferral_postponed {
+                        pending.defer_at = Some(pending.received_at);
+                    }
                 }
             }
             Outcome::Referred(pull, None) => self.accept_pull(pull, Instant::now()),

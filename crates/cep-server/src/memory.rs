@@ -8,6 +8,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const MAX_SERVER_BYTES: usize = 1 << 30;
 /// The limit of one connection, so that receivers that stop reading leave memory to the others.
 const MAX_CONNECTION_BYTES: u64 = 8 << 20;
+/// A relay's response counts this many times toward that limit. Its output is in the page cache, and
+/// what is read just before it is sent is still in the core's cache. See `journal/data-executor.md`.
+const RELAY_WEIGHT: u32 = 8;
 /// A smaller response counts with this size, for its bookkeeping.
 const MIN_RESPONSE_BYTES: u64 = 16 << 10;
 
@@ -38,11 +41,17 @@ impl ServerMemory {
 
 impl ConnectionMemory {
     /// Waits until a response with `byte_count` bytes of leaves fits both limits.
-    pub fn reserve(&self, byte_count: u64) -> impl Future<Output = Reservation> + use<> {
+    pub fn reserve(
+        &self,
+        byte_count: u64,
+        is_relayed: bool,
+    ) -> impl Future<Output = Reservation> + use<> {
         let byte_count = byte_count.clamp(MIN_RESPONSE_BYTES, MAX_CONNECTION_BYTES) as u32;
+        let weight = if is_relayed { RELAY_WEIGHT } else { 1 };
+        let connection_bytes = (byte_count * weight).min(MAX_CONNECTION_BYTES as u32);
         let (server, connection) = (self.server.clone(), self.connection.clone());
         async move {
-            let connection = connection.acquire_many_owned(byte_count).await.ok();
+            let connection = connection.acquire_many_owned(connection_bytes).await.ok();
             let server = server.acquire_many_owned(byte_count).await.ok();
             Reservation {
                 _permits: [connection, server],
@@ -58,12 +67,22 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_relay_reads_one_large_response_at_a_time() {
+        let memory = ServerMemory::new().add_connection();
+        let reservation = memory.reserve(2 << 20, true).now_or_never().unwrap();
+        assert!(memory.reserve(1, true).now_or_never().is_none());
+        drop(reservation);
+        assert!(memory.reserve(1, true).now_or_never().is_some());
+    }
+
+    #[test]
     fn a_connection_and_the_server_each_have_a_limit() {
         let server = ServerMemory::new();
-        let reserve_all = |memory: &ConnectionMemory| memory.reserve(u64::MAX).now_or_never();
+        let reserve_all =
+            |memory: &ConnectionMemory| memory.reserve(u64::MAX, false).now_or_never();
         let first = server.add_connection();
         let mut reservations = vec![reserve_all(&first).unwrap()];
-        assert!(first.reserve(1).now_or_never().is_none());
+        assert!(first.reserve(1, false).now_or_never().is_none());
         reservations.extend(std::iter::from_fn(|| reserve_all(&server.add_connection())));
         assert_eq!(
             reservations.len(),
