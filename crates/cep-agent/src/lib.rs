@@ -28,6 +28,8 @@ use cep_server::RangeServer;
 use cep_session::address::{bind_worker_listener, find_advertised_ip};
 use cep_session::{Error, ErrorKind, PeerOptions, SchedulerClient};
 use cep_transport::Config;
+use cep_transport::executor::Executor;
+use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use cache::Cache;
@@ -63,6 +65,8 @@ struct Host {
     /// The number of receivers whose tasks lack bytes.
     active_receiver_count: AtomicUsize,
     peer: PeerOptions,
+    /// Runs the connections to sources and to the receivers that it relays to.
+    data_runtime: Handle,
 }
 
 /// Serves the tasks that connect to `listener`. Returns after the idle timeout, and fails if the
@@ -72,7 +76,10 @@ pub async fn run(
     listener: UnixListener,
     options: AgentOptions,
 ) -> Result<(), Error> {
+    let executor =
+        Executor::get_shared().map_err(|error| Error::failed("start the data threads", error))?;
     let host = Arc::new(Host {
+        data_runtime: executor.handle().clone(),
         cache: Cache::new(options.memory_bytes),
         subscriptions: Subscriptions::default(),
         fetches: Fetches::default(),
@@ -111,6 +118,7 @@ async fn start_relaying(host: &Host, client: &SchedulerClient) -> Result<(), Err
             Err(error) if error.kind() == ErrorKind::Retry => continue,
             result => result?,
         };
+        let _context = host.data_runtime.enter();
         let (listener, address) = bind_worker_listener(&host.peer, ip)?;
         tracing::info!("relaying at {address}");
         relay = Some((

@@ -42,6 +42,8 @@ const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A busy cache refuses only a pull that has waited this long. Its readers are already spread over
 /// the idle nodes, and a scheduled request costs more than a short queue.
 const MAX_CACHE_WAIT: Duration = Duration::from_millis(500);
+/// A connection whose receiver keeps it busy yields to other tasks and to the timers after this long.
+const MAX_POLL_DURATION: Duration = Duration::from_millis(2);
 /// A connection is closed, which frees its responses, when its receiver takes no byte for this long.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -240,8 +242,13 @@ impl<'a> Responder<'a> {
 
     /// Answers requests until one is a [`Check`].
     fn poll_requests(&mut self, context: &mut Context<'_>) -> Poll<Result<Check, ServeError>> {
+        let (started_at, mut has_responded) = (Instant::now(), false);
         loop {
             let now = Instant::now();
+            if has_responded && now >= started_at + MAX_POLL_DURATION {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             // A receiver that does not read its replies must not make them accumulate.
             while self.writer.get_queued_bytes() < 2 * MAX_RESPONSE_FRAME_BYTES
                 && let Poll::Ready(request) = self.poll_request(context)
@@ -256,7 +263,10 @@ impl<'a> Responder<'a> {
             }
             self.answer_cancelled_pulls()?;
             let retry_at = match self.poll_response(context, now)? {
-                Poll::Ready(()) => continue,
+                Poll::Ready(()) => {
+                    has_responded = true;
+                    continue;
+                }
                 Poll::Pending => self.ticket.get_retry_time(),
             };
             self.announce_deferrals(now)?;

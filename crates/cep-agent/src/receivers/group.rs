@@ -13,7 +13,6 @@ use cep_peer::internal::{Attachment, AttachmentEvent, Receiver};
 use cep_peer::{Holders, ResolvedQuery};
 use cep_store::worker::OutputForm;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
@@ -188,7 +187,7 @@ impl GroupReceiver {
             upstream.client.endpoint().identity().get_owner(),
             &oldest.job,
         );
-        let (pool, runtime) = (upstream.pool.clone(), Handle::current());
+        let (pool, runtime) = (upstream.pool.clone(), host.data_runtime.clone());
         let receiver = Receiver::new(
             layout.clone(),
             store,

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::connection::Phase;
 use super::state::{ConnectionError, ConnectionKey, IDLE_TIMEOUT, PoolState};
 
-/// A connection yields to the event loop after a response that took this long to handle.
+/// A connection yields to other tasks and to the timers after it has handled responses for this long.
 const MAX_POLL_DURATION: Duration = Duration::from_micros(500);
 
 /// What the readers and the tasks of a pool share.
@@ -160,7 +160,7 @@ impl Driver {
             is_batched: !is_direct,
             counted_bytes: 0,
         };
-        let (mut messages, mut needs_flush) = (Vec::new(), false);
+        let (mut messages, mut needs_flush, mut busy_time) = (Vec::new(), false, Duration::ZERO);
         loop {
             tokio::select! {
                 biased;
@@ -177,8 +177,9 @@ impl Driver {
                 result = input.read_frame_or_part() => {
                     let ((frame, byte_count), started_at) = (result?, Instant::now());
                     self.dispatch(|state, now| state.handle_input(now, key, frame, byte_count))?;
-                    // tokio polls timers and other sockets only after polling a task dozens of times.
-                    if has_pending_job() || started_at.elapsed() >= MAX_POLL_DURATION {
+                    busy_time += started_at.elapsed();
+                    if has_pending_job() || busy_time >= MAX_POLL_DURATION {
+                        busy_time = Duration::ZERO;
                         tokio::task::yield_now().await;
                     }
                 }

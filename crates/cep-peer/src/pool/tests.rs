@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use cep_core::monitor::ACKNOWLEDGEMENT_TIMEOUT;
 use cep_layout::NodeId;
-use cep_messages::pull::{BlockHeader, BlockOutcome, FromSource, MAX_PENDING_PULL_COUNT, ToSource};
+use cep_messages::pull::{
+    BlockHeader, BlockOutcome, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_LEAF_COUNT, ToSource,
+};
 use cep_proof::Anchors;
 use cep_transport::credentials::{Authority, DEFAULT_VALIDITY};
 use cep_transport::{Connection, Endpoint, Role};
@@ -227,6 +229,20 @@ async fn busy_readers_spread_over_one_connection_per_thread() {
             connections.push(fixture.accept().await);
         }
         let pull = read_pull(&mut connections[segment as usize % 2]).await;
+        assert_eq!(pull.blocks[0].segment, segment);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn one_fast_reader_gets_one_connection_per_thread() {
+    let fixture = Fixture::new().await;
+    let (reader, mut connections) = (fixture.create_reader(Lane::Bulk), Vec::new());
+    for segment in 0..4 {
+        reader.send_large_pull(segment, MAX_PULL_LEAF_COUNT);
+        if segment < 3 {
+            connections.push(fixture.accept().await);
+        }
+        let pull = read_pull(&mut connections[segment as usize % 3]).await;
         assert_eq!(pull.blocks[0].segment, segment);
     }
 }

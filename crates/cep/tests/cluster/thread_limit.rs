@@ -48,6 +48,22 @@ fn commands_need_three_threads_and_name_the_cause_with_fewer() {
 }
 
 #[test]
+fn worker_that_relays_and_logs_to_a_file_returns_to_three_threads() {
+    let cluster = start_cluster();
+    cluster
+        .cep("publish ocean@v1 source --node cluster/node-0")
+        .expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
+    // The command is a child of the worker, which relays meanwhile.
+    let wait = "until [ $(ls /proc/$PPID/task | wc -l) -le 3 ]; do sleep 0.1; done";
+    cluster.write_file("wait.sh", wait);
+
+    cluster
+        .build_script("cep get ocean@v1 --output output --json -- sh wait.sh > log")
+        .expect_success();
+}
+
+#[test]
 fn running_node_needs_no_further_thread() {
     let cluster = start_cluster();
     let _node = build_limited(&cluster, "node --data limited --config cluster/node.toml")
