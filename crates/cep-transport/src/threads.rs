@@ -57,13 +57,13 @@ pub fn build_parallel_runtime(builder: &mut Builder, worker_count: usize) -> io:
     Ok(runtime)
 }
 
-/// Builds a runtime without worker threads, and with one permanent thread for blocking tasks. A
-/// second one starts when it is needed and the limit allows, so that one slow call delays no other.
+/// Builds a runtime without worker threads, and with one permanent thread for blocking tasks. Those
+/// of a transfer all wait for the same disk, and its writes are jobs of an executor.
 pub(crate) fn build_serial_runtime() -> io::Result<Runtime> {
     check_thread_limit(1)?;
     let mut builder = Builder::new_current_thread();
     builder
-        .max_blocking_threads(2)
+        .max_blocking_threads(1)
         .thread_keep_alive(Duration::MAX);
     start_pool(builder.enable_all().build()?, |runtime| {
         runtime.spawn_blocking(|| {});
