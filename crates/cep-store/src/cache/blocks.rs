@@ -1,6 +1,7 @@
 //! Verified blocks in memory, and the responses that can be built from them.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -102,6 +103,8 @@ pub fn encode_block(
 pub struct BlockList<'a> {
     blocks: &'a [Arc<CachedBlock>],
     pub held_leaves: RangeSet,
+    /// Where the next hash of a proof is likely to be in each block.
+    hash_positions: Vec<usize>,
 }
 
 impl<'a> BlockList<'a> {
@@ -110,6 +113,7 @@ impl<'a> BlockList<'a> {
         Self {
             blocks,
             held_leaves,
+            hash_positions: vec![0; blocks.len()],
         }
     }
 }
@@ -120,26 +124,42 @@ impl TreeSource for BlockList<'_> {
     fn get_stored_hash(&mut self, node: Node) -> Result<Option<Hash>, Infallible> {
         // A block has only the hashes of the children of its ancestors.
         let parent = node.get_parent().get_leaves();
-        let is_near = |block: &&Arc<CachedBlock>| {
+        let is_near = |block: &CachedBlock| {
             (block.leaves.bounds())
                 .is_some_and(|bounds| bounds.start < parent.end && parent.start < bounds.end)
         };
-        let mut blocks = self.blocks.iter().filter(is_near);
-        Ok(blocks.find_map(|block| block.hashes.get_hash(node)))
+        let blocks = self.blocks.iter().zip(&mut self.hash_positions);
+        let mut blocks = blocks.filter(|(block, _)| is_near(block));
+        Ok(blocks.find_map(|(block, position)| block.hashes.find_hash(node, position)))
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> Result<(), Infallible> {
-        let mut positions = Vec::with_capacity(offsets.ranges().len());
-        for run in offsets {
-            positions.push(output.len());
-            output.resize(output.len() + (run.end - run.start) as usize, 0);
-        }
-        let runs = offsets.ranges();
-        for block in self.blocks {
-            let mut data = &block.data[..];
-            for stored in &block.offsets {
-                let first = runs.partition_point(|run| run.end <= stored.start);
-                let later = runs[first..].iter().zip(&positions[first..]);
+        let (runs, bounds) = (offsets.ranges(), offsets.bounds().unwrap_or_default());
+        let mut end = output.len();
+        let positions = Vec::from_iter(runs.iter().map(|run| {
+            let position = end;
+            end += (run.end - run.start) as usize;
+            position
+        }));
+        output.resize(end, 0);
+        for block in self
+            .blocks
+            .iter()
+            .filter(|block| block.offsets.overlaps(&bounds))
+        {
+            let (mut data, mut first) = (&block.data[..], None);
+            for stored in block
+                .offsets
+                .iter()
+                .take_while(|stored| stored.start < bounds.end)
+            {
+                let is_before = |run: &Range<u64>| run.end <= stored.start;
+                let first = first.get_or_insert_with(|| runs.partition_point(is_before));
+                *first += runs[*first..]
+                    .iter()
+                    .take_while(|run| is_before(run))
+                    .count();
+                let later = runs[*first..].iter().zip(&positions[*first..]);
                 for (run, position) in later.take_while(|(run, _)| run.start < stored.end) {
                     let common = intersect_ranges(run, &stored);
                     let length = (common.end - common.start) as usize;

@@ -12,7 +12,7 @@ use rustix::fs::FallocateFlags;
 use super::huge_pages::HugePages;
 
 /// A smaller file is written before the hints pay off.
-const MIN_PREPARED_BYTES: u64 = 128 << 20;
+const MIN_PREPARED_BYTES: u64 = 16 << 20;
 /// Smaller writes stay in the page cache until the next fsync, which merges them.
 const MIN_WRITEBACK_BYTES: usize = 256 << 10;
 /// Fewer pages are faulted in about as fast as one system call allocates them.
