@@ -8,6 +8,7 @@ CONTROL=1 changes nothing.
 import ctypes
 import mmap
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from recorder import MIB, generate_bytes, wait_for_runs, wait_until
 from worker_harness import IS_CONTROL, exit_with_verdict, publish_files, start_cluster
 
 FAN_REPORT_FID = 0x200
+# The proof of a small block needs the bytes of its neighbors in the same group.
+MAX_READ_SHARE = 0.01
 
 assert ctypes.CDLL(None).fanotify_init(FAN_REPORT_FID, os.O_RDONLY) >= 0, "fanotify is unavailable"
 cluster = start_cluster()
@@ -28,7 +31,7 @@ def read_start(payload):
 
 
 def download(name, is_modified):
-    """Return whether the output is correct, and the number of reads of its payload."""
+    """Return whether the output is correct, and the share of its payload that the worker has read."""
     payload, trace = cluster.directory / f"{name}.cep/payload", cluster.directory / f"{name}.trace"
     prefix = ["strace", "-f", "--seccomp-bpf", "-o", trace, "-P", payload, "--trace=pread64"]
     run = cluster.start_get("ocean@v1", name, expected, "--download-limit=16MB", "--no-relay", prefix=prefix)
@@ -44,9 +47,11 @@ def download(name, is_modified):
         exit_with_verdict(True, "an open of the payload has to wait for the worker")
     os.kill(worker_id, signal.SIGCONT)
     wait_for_runs([run], 60)
-    return run.process.wait(20) == 0 and run.verify_output(), trace.read_text().count("pread64(")
+    read_bytes = sum(map(int, re.findall(r"\) += (\d+)$", trace.read_text(), re.MULTILINE)))
+    return run.process.wait(20) == 0 and run.verify_output(), read_bytes / len(expected)
 
 
-is_correct, read_count = download("unchanged", False)
+is_correct, read_share = download("unchanged", False)
 is_repaired, _ = download("changed", not IS_CONTROL)
-exit_with_verdict(not is_correct or not is_repaired or read_count > 0, f"{is_correct=}, {is_repaired=}, {read_count=}")
+has_bug = not is_correct or not is_repaired or read_share > MAX_READ_SHARE
+exit_with_verdict(has_bug, f"{is_correct=}, {is_repaired=}, {read_share=:.4f}")
