@@ -57,5 +57,22 @@ time. Seconds: median and range of six runs, or of three on one core.
 | ext4 | | Early writeback | 1.05 (0.99 to 1.10) | unchanged |
 | ext4 | | Both | 1.15 (1.07 to 1.28) | 1.6 to 2.4 |
 
-Outputs below 128 MiB get neither huge pages nor `fallocate`: they are written by the thread that
-also serves the network, which should not wait for other cores.
+## Many outputs at once
+
+The hints first applied from 128 MiB, because smaller outputs were written by the thread that served the network. Tasks behind an
+agent have outputs of tens of MB, and spend most of their time on writing them. A test program in which 64 or 128 processes on 8 cores each
+write 32 MiB took these CPU seconds per GB, in two runs:
+
+| tmpfs | | ext4, with `fdatasync` | |
+|---|---|---|---|
+| `pwrite` | 0.70, 0.68 | `pwrite` | 0.71, 0.64 |
+| Huge pages, 8 MiB at a time | 0.56, 0.55 | `fallocate` | 0.64, 0.60 |
+| Huge pages, 32 MiB at a time | 0.59, 0.63 | Early writeback | 0.74, 0.73 |
+| In-kernel copy from shared memory | 0.63, 0.64 | Both | 0.68, 0.67 |
+
+The hints now apply from 16 MiB. In `bench/one_host.py` with 128 outputs on tmpfs, that took the whole host from 2.18 to 1.94 CPU s/GB on 8 cores
+(32 MiB each), and from 2.26 to 2.03 on 2 cores (24 MiB each); medians of three alternating runs. `dd` took 0.90. Before that change, the
+threads that receive and write a task's blocks took 1.04, so the rest is the agent's and the start of the processes.
+
+Untried: early writeback costs a tenth more when many processes write, and could be left out then. A download also creates 9 files in its
+state directory and syncs 7 times, however small it is.

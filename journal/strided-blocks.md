@@ -52,3 +52,14 @@ from 4 KiB would be 2.7 times as fast. That is the option to take if such reques
 A node's profile is now hashing (23%), the copy of `pread` (19%) and copies in user space (9%). A mapping would save the second, but a
 truncated file would raise `SIGBUS`, and a page fault cannot be made non-blocking. A worker's journal is 55% of a payload of 640 B runs.
 Segments that are themselves strided still read their gaps separately, and a worker writes each of their rows with one `pwrite`.
+
+## Result
+
+CPU seconds per GB to tmpfs, medians of three alternating runs of `bench/datapath/run.py` on an idle machine (AMD EPYC), with 4 holders and 4 cores per end.
+They include the changes to the worker's threads and buffers. The prototype is built with the new encoder and verifier too.
+
+| Runs | Worker: d4e35c2; now; prototype | Ratio (target 1.4) | Node: d4e35c2; now; prototype | Ratio (target 1.3) |
+|---|---|---|---|---|
+| 5,800 B | 2.60; 1.65; 1.56 | 1.06 | 2.02; 1.66; 1.39 | 1.19 |
+| 640 B | 5.94; 2.69; 2.63 | 1.02 | 4.36; 3.02; 2.62 | 1.15 |
+| Dense | 2.13; 1.44; 1.79 | 0.80 | 1.15; 0.98; 0.94 | 1.04 |
