@@ -42,7 +42,7 @@ try:
     time.sleep(5)
     run = cluster.start_get("data@v1", "output", files["healthy"], "healthy")
     wait_for_runs([run], 30)
-    is_delivered = run.process.poll() == 0 and run.verify_output()
+    is_delivered = bool(run.get_summary()) and run.process.wait(20) == 0 and run.verify_output()
 finally:
     unblocked.set()
 time.sleep(1)
