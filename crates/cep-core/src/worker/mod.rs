@@ -52,6 +52,7 @@ pub use positions::{PositionSet, Positions, SegmentPositions, clip as clip_posit
 use pulls::OutstandingPull;
 pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
+pub use reporter::{MAX_SNAPSHOT_INTERVAL, MIN_SNAPSHOT_INTERVAL, get_snapshot_delay};
 pub use reporter::{ReportKind, Reporter};
 pub use sources::MIN_STALL_TIMEOUT;
 use sources::Sources;

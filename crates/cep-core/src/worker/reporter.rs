@@ -10,8 +10,13 @@ const DEFAULT_INTERVAL: Duration = Duration::from_millis(500);
 const URGENT_INTERVAL: Duration = Duration::from_millis(10);
 /// The bounds of the interval of snapshots while cells are missing and nothing is assigned. It
 /// doubles with each, because thousands of workers may be queued behind one hot holder.
-const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3);
-const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(12);
+pub const MIN_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3);
+pub const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(12);
+
+/// Returns the delay of a starved worker's snapshot. A leader with long rounds may take several to answer.
+pub fn get_snapshot_delay(snapshot_interval: Duration, report_interval: Duration) -> Duration {
+    (3 * report_interval).clamp(snapshot_interval, MAX_SNAPSHOT_INTERVAL)
+}
 
 pub enum ReportKind {
     Snapshot,
@@ -79,7 +84,8 @@ impl Reporter {
     /// Returns the next report and its time. `is_starved` says that cells are missing and no
     /// assignment of the leader is active.
     pub fn get_next(&self, has_changes: bool, is_starved: bool) -> Option<(ReportKind, Duration)> {
-        let snapshot_at = self.synchronized_at + self.snapshot_interval;
+        let snapshot_at =
+            self.synchronized_at + get_snapshot_delay(self.snapshot_interval, self.interval);
         let (kind, delay) = if !self.is_attached {
             return None;
         } else if self.needs_snapshot {

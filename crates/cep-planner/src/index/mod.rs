@@ -104,7 +104,9 @@ impl DemandIndex {
         held: &RangeSet,
     ) -> bool {
         let hash = FxBuildHasher.hash_one((missing, held));
-        if self.requests[key].snapshot_hash.replace(hash) == Some(hash) {
+        if self.requests[key].snapshot_hash.replace(hash) == Some(hash)
+            || self.requests[key].has_cells(missing, held)
+        {
             return false;
         }
         self.remove_entries(key);

@@ -22,6 +22,8 @@ use crate::state::State;
 
 /// The age at which an assignment that a snapshot does not know counts as lost.
 const MAX_TRANSIT_S: f64 = 1.0;
+/// The stretched rounds that are added to that age.
+const MAX_WAIT_ROUNDS: f64 = 2.0;
 /// The time after which a holder is asked again for cells that it lacked, since it may be repaired.
 const HOLDER_EXCLUSION_S: f64 = 5.0;
 
@@ -113,9 +115,12 @@ impl Planner {
         let unsent_ids = self.dispatcher.outbox.list_unsent(key);
         self.dispatcher.outbox.flush(state, key);
         let mut in_transit = state.remove_assignments(key, |_| true);
+        // A snapshot may also have waited for a loaded leader.
+        let time_scale = state.get_time_scale(key);
+        let wait_s = MAX_WAIT_ROUNDS * time_scale.round_s * f64::from(time_scale.is_stretched());
         in_transit.retain(|assignment| {
             Some(assignment.id) > snapshot.last_assignment
-                && (state.now - assignment.issued_at < MAX_TRANSIT_S
+                && (state.now - assignment.issued_at < MAX_TRANSIT_S + wait_s
                     || unsent_ids.contains(&assignment.id))
                 && !dispatch::is_orphan(state, assignment)
         });

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cep_core::counter_history::CounterHistory;
+use cep_core::worker::{MAX_SNAPSHOT_INTERVAL, MIN_SNAPSHOT_INTERVAL, get_snapshot_delay};
 use cep_layout::RangeSet;
 use cep_messages::dispatch::{
     Assignment, AssignmentId, AssignmentResult, DOWNLOAD_REPORT_INTERVAL, Download, Progress,
@@ -12,7 +13,6 @@ use cep_messages::dispatch::{
 use super::links::Link;
 
 const URGENT_INTERVAL: Duration = Duration::from_millis(10);
-const SNAPSHOT_INTERVALS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(12)];
 
 /// An assignment whose cells arrive in ascending order between two times. Those are
 /// [`Duration::MAX`] while it waits for its source.
@@ -41,7 +41,8 @@ pub struct Task {
     pub report_interval: Duration,
     is_urgent: bool,
     reported_at: Duration,
-    snapshot_at: Duration,
+    /// The time of the last snapshot or assignment result.
+    synchronized_at: Duration,
     snapshot_interval: Duration,
     /// The time and the bytes of the last [`Download`].
     last_download: (Duration, u64),
@@ -64,8 +65,8 @@ impl Task {
             report_interval: Duration::from_millis(500),
             is_urgent: false,
             reported_at: Duration::ZERO,
-            snapshot_at: Duration::MAX,
-            snapshot_interval: SNAPSHOT_INTERVALS[0],
+            synchronized_at: Duration::ZERO,
+            snapshot_interval: MIN_SNAPSHOT_INTERVAL,
             last_download: (Duration::ZERO, 0),
         }
     }
@@ -191,13 +192,13 @@ impl Task {
 
     /// Returns the first report of a session.
     pub fn start_session(&mut self, now: Duration) -> WorkerReport {
-        self.snapshot_interval = SNAPSHOT_INTERVALS[0];
+        self.snapshot_interval = MIN_SNAPSHOT_INTERVAL;
         self.take_snapshot(now)
     }
 
     fn take_snapshot(&mut self, now: Duration) -> WorkerReport {
         (self.progress, self.is_urgent) = (Progress::default(), false);
-        (self.reported_at, self.snapshot_at) = (now, now + self.snapshot_interval);
+        (self.reported_at, self.synchronized_at) = (now, now);
         WorkerReport::Snapshot(Snapshot {
             missing_cells: self.missing.clone(),
             held_cells: self.held.clone(),
@@ -218,7 +219,8 @@ impl Task {
 
     fn get_snapshot_time(&self) -> Option<Duration> {
         let is_starved = self.transfers.is_empty() && !self.missing.is_empty();
-        (is_starved && self.get_progress_time().is_none()).then_some(self.snapshot_at)
+        let delay = get_snapshot_delay(self.snapshot_interval, self.report_interval);
+        (is_starved && self.get_progress_time().is_none()).then_some(self.synchronized_at + delay)
     }
 
     fn get_download_time(&self) -> Option<Duration> {
@@ -233,8 +235,8 @@ impl Task {
         let held_bytes = self.received_bytes.get_value();
         if is_due(self.get_progress_time()) {
             if !self.progress.ended_assignments.is_empty() {
-                self.snapshot_interval = SNAPSHOT_INTERVALS[0];
-                self.snapshot_at = now + self.snapshot_interval;
+                self.snapshot_interval = MIN_SNAPSHOT_INTERVAL;
+                self.synchronized_at = now;
             }
             (self.reported_at, self.is_urgent) = (now, false);
             Some(WorkerReport::Progress(Progress {
@@ -244,7 +246,7 @@ impl Task {
                 ..std::mem::take(&mut self.progress)
             }))
         } else if is_due(self.get_snapshot_time()) {
-            self.snapshot_interval = SNAPSHOT_INTERVALS[1].min(2 * self.snapshot_interval);
+            self.snapshot_interval = MAX_SNAPSHOT_INTERVAL.min(2 * self.snapshot_interval);
             Some(self.take_snapshot(now))
         } else if is_due(self.get_download_time()) {
             self.last_download = (now, held_bytes);
