@@ -395,6 +395,8 @@ impl State {
             let job = &mut self.jobs[share];
             (job.source_s, source_s) = (job.source_s.max(first_copy_s), source_s.max(first_copy_s));
         }
+        let requests = self.index.iter().map(|(_, request)| request);
+        self.time_scale.unreported_count = requests.filter(|it| !it.has_snapshot).count();
         (self.time_scale).update_load(jobs.iter().map(|(_, workers)| workers.len()).sum());
         let mut all_times = Vec::new();
         for (share, workers) in &jobs {

@@ -59,6 +59,8 @@ pub struct TimeScale {
     pub preferred_remaining_s: f64,
     /// The number of incomplete workers in all jobs.
     pub active_count: usize,
+    /// The number of receivers whose first snapshot has not been read.
+    pub unreported_count: usize,
     /// The factor by which rounds are longer because the leader is short of CPU time.
     pub overload_factor: f64,
     /// The factor by which [`STRETCHED_ROUND_S`] lengthens the round.
@@ -75,6 +77,7 @@ impl Default for TimeScale {
             mean_remaining_s: 1.0,
             preferred_remaining_s: f64::INFINITY,
             active_count: 0,
+            unreported_count: 0,
             overload_factor: 1.0,
             stretch_factor: 1.0,
             min_queue_delay_s: None,
@@ -142,6 +145,7 @@ impl TimeScale {
     /// Takes the load of the leader from the time scale of all requests.
     pub fn copy_load(&mut self, cluster: &Self) {
         (self.active_count, self.overload_factor) = (cluster.active_count, cluster.overload_factor);
+        self.unreported_count = cluster.unreported_count;
     }
 
     /// Updates the remaining time and the round of `workers`. Their sources need at least `upload_s`.
@@ -173,7 +177,8 @@ impl TimeScale {
                 (workers.iter()).map(|worker| round_s.min(worker.window_s / WINDOW_ROUNDS));
             limits.sum::<f64>() / count
         };
-        let excess_count = (self.active_count as f64 - LARGE_REQUEST_COUNT).max(0.0);
+        let request_count = (self.active_count + self.unreported_count) as f64;
+        let excess_count = (request_count - LARGE_REQUEST_COUNT).max(0.0);
         let stretched_s = limit_round(round_s.max(STRETCHED_ROUND_S * excess_count.sqrt()));
         self.stretch_factor =
             (stretched_s / limit_round(round_s).max(settings.min_round_s)).max(1.0);

@@ -52,6 +52,8 @@ pub struct Inbox<A> {
     mailboxes: FxHashMap<SessionId, Mailbox<A>>,
     /// May name sessions whose mailboxes were taken as urgent.
     queue: VecDeque<SessionId>,
+    /// Attachments are cheap, and tell the planner how many receivers to expect.
+    attachment_queue: VecDeque<SessionId>,
     urgent_queue: VecDeque<SessionId>,
 }
 
@@ -84,6 +86,7 @@ impl<A> Default for Inbox<A> {
         Self {
             mailboxes: FxHashMap::default(),
             queue: VecDeque::new(),
+            attachment_queue: VecDeque::new(),
             urgent_queue: VecDeque::new(),
         }
     }
@@ -101,7 +104,11 @@ impl<A> Inbox<A> {
         }
         let is_urgent = input.is_urgent();
         let mailbox = self.mailboxes.entry(session).or_insert_with(|| {
-            self.queue.extend((!is_urgent).then_some(session));
+            let queue = match input {
+                Input::Attach { .. } => &mut self.attachment_queue,
+                _ => &mut self.queue,
+            };
+            queue.extend((!is_urgent).then_some(session));
             Mailbox::new()
         });
         if is_urgent && !std::mem::replace(&mut mailbox.is_urgent, true) {
@@ -115,9 +122,10 @@ impl<A> Inbox<A> {
         Self::take_mailboxes(&mut self.mailboxes, &mut self.urgent_queue, batch);
     }
 
-    /// Like [`Self::take_urgent`], and continues with the other mailboxes.
+    /// Like [`Self::take_urgent`], and continues with the attachments and then the other mailboxes.
     pub fn take_batch(&mut self, batch: &mut Vec<(SessionId, Input<A>)>) {
         self.take_urgent(batch);
+        Self::take_mailboxes(&mut self.mailboxes, &mut self.attachment_queue, batch);
         Self::take_mailboxes(&mut self.mailboxes, &mut self.queue, batch);
     }
 
@@ -337,6 +345,14 @@ mod tests {
                 (2, Input::LeaseExpiry),
                 (1, create_attachment(false)),
             ],
+        );
+    }
+
+    #[test]
+    fn attachments_overtake_reports() {
+        assert_batch(
+            [(1, create_progress(0..1)), (2, create_attachment(false))],
+            &[(2, create_attachment(false)), (1, create_progress(0..1))],
         );
     }
 

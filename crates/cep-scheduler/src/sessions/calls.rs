@@ -18,6 +18,8 @@ use super::{Sessions, propose_request_command};
 impl Sessions {
     /// Executes `call`. Returns no reply for an attachment, which the leader thread answers in
     /// order with the notices of the session `route`.
+    ///
+    /// The large futures are boxed, since a task keeps its memory until its connection's next call.
     pub(super) async fn execute_call(
         &self,
         client: &Client,
@@ -32,8 +34,7 @@ impl Sessions {
                 location,
             } => {
                 authorize_session(identity, registration.get_subject())?;
-                self.register(identity, instance, registration, location)
-                    .await?
+                Box::pin(self.register(identity, instance, registration, location)).await?
             }
             Call::Reattach {
                 peer,
@@ -54,17 +55,17 @@ impl Sessions {
                     peer,
                     outcome,
                 };
-                propose_request_command(&self.0.raft, command).await?;
+                Box::pin(propose_request_command(&self.0.raft, command)).await?;
                 return Ok(Some(Reply::Finished));
             }
             Call::Catalog(call) => {
                 return Ok(Some(Reply::Catalog(Box::new(
-                    self.0.catalog.handle_call(identity, call).await?,
+                    Box::pin(self.0.catalog.handle_call(identity, call)).await?,
                 ))));
             }
             Call::Admin(call) => {
                 return Ok(Some(Reply::Admin(
-                    self.execute_admin_call(identity, call).await?,
+                    Box::pin(self.execute_admin_call(identity, call)).await?,
                 )));
             }
         };
