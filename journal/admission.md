@@ -95,18 +95,17 @@ Beside 8 bulk TCP flows on a holder's link of 100 Mbit/s, 16 workers got 37.7 Mb
 
 - At 4 kB/s, 4% of the simulator's seeds still stall for 120 s, and 0.5% at 6 kB/s. The holders' own handshakes take up to 6 s there, so workers pull directly before any node has attached,
   or stages of idle nodes fill the link with their sessions.
-- Without a leader for more than 8 s nothing limits the receivers. Slow ping replies are not reported, so a flood of pings alone starts no throttle.
+- Slow ping replies are not reported, so a flood of pings alone starts no throttle.
 - With an unbounded queue at 12 kB/s, the first windows delay a holder's packets by up to 10 s, and a handshake needs three round trips. In 3 of 7 runs one holder was silent for 20 s, and was reported temporarily.
 - A receiver that is cut off from a throttled node learns of it after the throttle.
 - After false evidence, receivers that each take less than 22 kB/s regain their number by one doubling per 20 s.
 
-## Open: an election on a slow link
+## An election on a slow link
 
 `election_collapses_slow_holder_link.py` failed in one of two runs of the whole suite. In 12 concurrent runs each of 1bbf4d9 and 42f2d55, it failed twice with both, with 43 to 48% payload.
-Four runs of each had temporary reports by 6 to 45 workers, and every run below 50% was among them. The cause is not traced. The script is unchanged, and is listed as intermittent.
+Four runs of each had temporary reports by 6 to 45 workers, and every run below 50% was among them. It passes with the changes for [long queues](long-queues.md).
 
-## Open: an unbounded queue
+## An unbounded queue
 
 `slow_holder_link_delays_cache_removal.py` passed in both runs of the whole suite, but 3 of 10 concurrent runs of 42f2d55 failed, with 40 to 43% payload. Seven had temporary reports
-by 70 to 96 workers, and in one, two workers did not complete. With 1bbf4d9, 3 of the 7 runs that ended within 175 s failed, and in two of them, 8 and 95 workers exited with a false status 3. The cause is not
-traced. The script is unchanged, and is listed as intermittent.
+by 70 to 96 workers, and in one, two workers did not complete. With 1bbf4d9, 3 of the 7 runs that ended within 175 s failed, and in two of them, 8 and 95 workers exited with a false status 3. [Long queues](long-queues.md) has the trace and the fix.

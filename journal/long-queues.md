@@ -19,10 +19,10 @@ At 8dccc11, 1 of 7 concurrent runs had 5 workers with status 3, and 5 others had
 | Change | Evidence of its own |
 |---|---|
 | A heartbeat connection has no kernel timeout. It is replaced only once a new one has succeeded | `record/long_queue_expires_lease.py`, with a constant queue of 12 s: status 3 at 36 s before, status 4 after |
-| A start follows any time with fewer than 4 receivers, and only a completion within 1.5 s gives credits | At most 11 connections in the first 3 s in the two traced runs that failed, in place of 70 |
+| A start follows any time with fewer than 4 receivers, and only a completion within 1.5 s gives credits | In the two traced runs that still failed, 7 and 9 connections in the first 3 s, in place of over 60 |
 | An accepted TCP connection counts as a late answer | It comes one round trip before the handshake's. Not measured alone |
 | A slow receiver starts a new holder with one pull of 4 KiB | Together with the limit on pings below: 7 of 10 runs passed before, and 10 of 10 after. The longest queue was still 11.5 s |
-| A holder skips every other heartbeat while the last is unacknowledged | Heartbeats were 17% of the link. See the runs below |
+| A holder skips every other heartbeat while the last is unacknowledged | Payload rose from 52 to 60% to 62 to 65%, in 10 runs each |
 
 ## Wrong guesses
 
@@ -32,12 +32,38 @@ At 8dccc11, 1 of 7 concurrent runs had 5 workers with status 3, and 5 others had
   and a suspicion that outlasts a throttle sends nothing.
 - **A start of 4.5 s** would precede more late answers. Five tests of routes failed with it, probably because a stage without a slot is stopped after 3 s.
 
+## A pause of all schedulers
+
+With a pause of 14 s, 92 and 95 workers exited with 3 in two runs of 8dccc11. The changes above did not help: all 3 runs collapsed. After 8 s every worker dropped its list of throttled nodes, and opened
+6 connections and 6 pings. The list now outlasts the leader, and each worker takes a random position in a schedule that doubles the receivers every 10 s.
+
+The first version passed 8 of 10 runs. It drew the position from a node's waiters, which omit the workers that relays serve, so about 75 started at once. In the other run, the new leader
+did not adopt the throttle, probably because starved workers withheld it together with their own late answers.
+
+The cost: a queued worker of a leader with 6,000 receivers can wait 133 s without that leader, also if the throttle was false. Meanwhile it does not notice a lost file of that node.
+
+## Runs
+
+Ten concurrent runs each, on a busy machine.
+
+| Script | Passed | Payload | Runs with a temporary report |
+|---|---|---|---|
+| `slow_holder_link_delays_cache_removal.py` | 10 | 61 to 65% | 0 |
+| `probes_fill_slow_holder_link.py` | 10 | 56 to 60% | 0 |
+| `election_collapses_slow_holder_link.py` | 10 | 68 to 72% | 0 |
+| `scheduler_pause_collapses_slow_holder_link.py` | 9 | 55 to 60%, and once 24% | 4 |
+
+No worker exited with 3. The run with 24% had a queue of 44 s, and no capture. `status_names_paused_holder_late.py` passed 10 of 10 too: a session was checked
+only every 6 s, so it lasted 12 s if a heartbeat had followed its last message.
+
 ## Cost
 
 The link model at scale `small`, 8 workloads with 2 seeds each, against 8dccc11: the makespan changes by -0.9 to +3.6%, and by +0.7% on average. That includes seven unrelated commits.
 
 ## What remains
 
-- Unthrottled pings have no backoff before their first reply, because a report must be withdrawn within 10 s. 96 workers and 6 holders offer 25 kB/s or more. If the leader is absent for more than 8 s, nothing
-  throttles them, and an unbounded queue can grow until heartbeats are 20 s apart. An untried fix: the replicas know each heartbeat's delay, so workers could space their pings by it.
+- Unthrottled pings have no backoff before their first reply, because a report must be withdrawn within 10 s. 96 workers and 6 holders offer 25 kB/s or more. If nothing has throttled the holders, or the leader is absent for a minute,
+  an unbounded queue can grow until heartbeats are 20 s apart. An untried fix: the replicas know each heartbeat's delay, so workers could space their pings by it.
+- `cep-core/src/monitor` has 1,008 lines without its tests, its module file and the adapter for block lists, of which about 790 are code, and 9 durations. The limit is 900 lines.
+  Each remaining rule has a test, so meeting it means dropping one: successors at an address, forwarded lists, or withdrawals of queued holders.
 - A holder cannot open a connection to a replica while its round trip exceeds 8 s.

@@ -39,7 +39,7 @@ its other ranges, until a pull is overdue again. Tests skip listed leaves, so th
 
 **Test.** `refusal_of_a_test_withdraws_the_report_of_the_unlisted_leaves`.
 
-## Open: a throttled holder without a session (61,025,476)
+## A throttled holder without a session (61,025,476)
 
 **Trace.** A new leader inherits the throttle of a holder that is cut off from the schedulers. The one slot rotates every 2 to 6 s. Its
 receivers get prompt replies, but the leader learns only of completed cells and late answers. The last cell is completed at 30.2 s, too soon
@@ -55,7 +55,7 @@ at 37.3 s, and a queued stream reports it at 49.5 s. The report is not confirmed
 
 ## Four violations in new seeds
 
-Each also occurs at 8d01c1d, before the fixes above. The causes come from the traces. The last one is [fixed](#a-holder-that-has-stopped-listing-a-range), and the others have ignored tests.
+Each also occurs at 8d01c1d, before the fixes above. The causes come from the traces. The last one is fixed [here](#a-holder-that-has-stopped-listing-a-range), and the others [below](#queued-workers-verify-a-suspicion).
 
 | Seed | Cause | Untried fix |
 |---|---|---|
@@ -84,9 +84,30 @@ other six traces were read, and all ended like that of seed 74,015,574: a holder
 Without a replica, or after a failed proof, a holder was pinged only once it was suspect, and a suspicion continues the clock of a range that was listed.
 Such a range now counts as unsupported for the choice of pings and tests. All seven seeds pass with that.
 
+## Queued workers verify a suspicion
+
+| Seed | Change |
+|---|---|
+| 61,025,476 and 73,000,249 | In both, the leader's judgement alone caused the report. A queued worker now pings a holder that it suspects, and tells the leader of a reply. The waiters [share a rate](long-queues.md#wrong-guesses) |
+| 73,002,229 | A node counts as having announced its holdings only from the next list of lost cells on |
+| 73,025,012 | A throttle ends a worker's own suspicion only together with a heartbeat or a reply |
+
+All four seeds pass, but the changes of the gates alter their runs too, so each cause has a scenario in `worker/tests/admission.rs`. At their earlier rate of about 1 in 30,000 or less,
+these runs on new seeds cannot show the gain either. They had no violation:
+
+| Code | Scenario | First seed | Seeds |
+|---|---|---|---|
+| Before 4e41c06 was rebased | Streams | 90,000,000 | 20,000 |
+| The same | Faults | 92,000,000 | 20,000 |
+| The same | Each of the 7 overload scenarios | 93,000,000 | 300 |
+| With a first version of throttles that outlast their leader | Streams | 94,000,000 | 25,000 |
+
+At 4 kB/s, 15 of 400 seeds from 91,000,000 still stall, and one removes a cache late.
+
 ## Open: two stalls under overload
 
-At 1bbf4d9, 500 seeds of each scenario had these. Both scenarios were clean in 200 seeds before admission control. No fix was tried.
+At 1bbf4d9, 500 seeds of each scenario had these. Both scenarios were clean in 200 seeds before admission control. No fix was tried. The second seed now passes by chance. In the first, the leader's queue is
+about 18 s long, and it runs at most one step of the planner in each pass of that queue, so its first assignment comes after 259 s.
 
 | Seed | Trace |
 |---|---|

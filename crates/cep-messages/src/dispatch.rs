@@ -99,6 +99,8 @@ pub struct ThrottledSource {
     pub is_unresponsive: bool,
     /// The receivers that wait for it. They share the rate of those pings.
     pub waiter_count: u64,
+    /// All receivers of the leader. Without it, those that relays serve need the node too.
+    pub receiver_count: u64,
     /// Whether the leader has its holdings of the receiver's version. It then lacks the receiver's lost cells.
     pub has_announced: bool,
 }

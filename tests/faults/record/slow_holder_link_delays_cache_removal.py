@@ -10,6 +10,7 @@ workers get from the holders' own files must be at least half of the link's capa
 import itertools
 import json
 import random
+import signal
 import sys
 import threading
 import time
@@ -74,6 +75,11 @@ for index in range(WORKER_COUNT):
 if leader_kill_s := get_parameter("LEADER_KILL_S", 0):
     time.sleep(leader_kill_s)
     cluster.kill_server(cluster.get_leader())
+if pause_s := get_parameter("SCHEDULER_PAUSE_S", 0):
+    for delay_s, signal_number in ((15, signal.SIGSTOP), (pause_s, signal.SIGCONT)):
+        time.sleep(delay_s)
+        for name in cluster.schedulers:
+            cluster.processes[name].send_signal(signal_number)
 wait_for_runs(cluster.runs, get_parameter("TIMEOUT_S", 420))
 times = sorted([started_at, time.monotonic(), *(x for run in cluster.runs for x in iter_progress_times(run))])
 stall_s = max(later - earlier for earlier, later in itertools.pairwise(times))

@@ -415,6 +415,7 @@ fn queued_holder_gets_no_request_and_is_judged_by_the_leader() {
             is_admitted: false,
             is_unresponsive: is_suspect,
             waiter_count: 1,
+            receiver_count: 1,
             has_announced: true,
         };
         reader.queued_nodes.insert(NODE, source);

@@ -1,5 +1,5 @@
 //! The receiver's part of admission control: it reports late answers, and obeys the leader's list of
-//! throttled nodes. The list expires without a leader, so transfers need none.
+//! throttled nodes. Without a leader the waiters admit themselves in turn, so transfers need none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -25,6 +25,9 @@ pub(super) const NEW_HOLDER_DURATION: Duration = Duration::from_secs(5);
 /// send one in each interval. More would fill a slow link, and one reply ends the suspicion of all.
 const PING_INTERVAL_MS: u64 = 6_000;
 const PING_COUNT: u64 = 6;
+/// Without a leader, the number of a node's receivers doubles in this time. The handshakes of all
+/// waiters at once would keep its heartbeats from a slow link for longer than its lease.
+const DOUBLING_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct ThrottledSources {
@@ -35,7 +38,7 @@ pub(super) struct ThrottledSources {
     /// The number of the interval in which suspect nodes were last pinged.
     ping_period: u64,
     /// Whether the list is from an earlier session, and the current leader has yet to learn of it.
-    pub is_inherited: bool,
+    is_inherited: bool,
 }
 
 impl ThrottledSources {
@@ -52,9 +55,26 @@ impl ThrottledSources {
     }
 
     /// A list of lost cells has arrived. It follows the list of throttled nodes of the same moment.
-    pub fn handle_lost_cells(&mut self) {
+    pub fn handle_lost_cells(&mut self, now: Duration) {
+        if now >= self.expires_at {
+            self.sources.clear();
+        }
         let announced = self.sources.values().filter(|source| source.has_announced);
         self.announced_nodes = announced.map(|source| source.node).collect();
+    }
+
+    /// A session has started. Its leader has some time to adopt the list.
+    pub fn handle_attached(&mut self, now: Duration) {
+        (self.expires_at, self.is_inherited) = (now + SUSPICION_TIMEOUT, true);
+    }
+
+    /// Takes the slots that are due without a leader. `seed` gives this worker a position in each queue.
+    fn admit_in_turn(&mut self, now: Duration, seed: u64) {
+        for source in self.sources.values_mut() {
+            let position = (seed ^ source.node.0) % source.receiver_count.max(1);
+            let delay = DOUBLING_PERIOD.mul_f64((position as f64 + 1.0).log2());
+            source.is_admitted |= now >= self.expires_at + delay;
+        }
     }
 
     /// An assignment has named `address`.
@@ -80,13 +100,15 @@ impl Worker {
 
     /// The periodic part, which precedes every probe and test.
     pub(super) fn check_admission(&mut self, now: Duration) {
-        if now >= self.throttled.expires_at {
-            self.throttled.sources.clear();
+        let has_leader = self.leader.has_leader(now);
+        if !has_leader {
+            self.throttled.admit_in_turn(now, self.seed);
         }
-        // An admitted worker needs the list of a holder that lacks bytes. Otherwise its pull is its test.
-        let has_lost_cells = !self.leader.repeatedly_lost.is_empty();
+        // An admitted worker that pulls without an assignment judges the holder itself. Otherwise its
+        // pull is its test.
+        let pulls_directly = !has_leader || !self.leader.repeatedly_lost.is_empty();
         let nodes = (self.throttled.sources.values())
-            .filter(|source| !(source.is_admitted && has_lost_cells))
+            .filter(|source| !(source.is_admitted && pulls_directly))
             .map(|&(mut source)| {
                 source.has_announced = self.throttled.announced_nodes.contains(&source.node);
                 (source.node, source)
@@ -95,7 +117,8 @@ impl Worker {
         self.leave_queued_sources(now);
         let mut addresses = self.sources.take_late(now);
         // A starved worker causes its late answers itself.
-        let is_reported = self.reporter.is_synchronized() && self.timer_delay < STARVED_TIMER_DELAY;
+        addresses.retain(|_| self.timer_delay < STARVED_TIMER_DELAY);
+        let is_reported = self.reporter.is_synchronized();
         if is_reported && std::mem::take(&mut self.throttled.is_inherited) {
             let responsive = self
                 .throttled
@@ -117,13 +140,19 @@ impl Worker {
         let is_due = std::mem::replace(&mut self.throttled.ping_period, period) + 1 == period;
         let (sources, verdict) = (self.leader.queued_nodes.values(), self.watch.get_verdict());
         if is_due && !verdict.unsupported.is_empty() {
-            for node in self.watch.iter_suspect_holders(&verdict.unsupported) {
-                let turn = period + self.seed / PING_INTERVAL_MS;
-                if let Some(source) = self.leader.queued_nodes.get(&node)
-                    && turn.is_multiple_of(source.waiter_count.div_ceil(PING_COUNT).max(1))
-                {
-                    monitor.request_ping(now, node, source.address);
-                }
+            let suspects = self.watch.iter_suspect_holders(&verdict.unsupported);
+            let mut pinged =
+                Vec::from_iter(suspects.filter_map(|node| self.leader.queued_nodes.get(&node)));
+            let turn = period + self.seed / PING_INTERVAL_MS;
+            if self.leader.has_leader(now) {
+                pinged
+                    .retain(|it| turn.is_multiple_of(it.waiter_count.div_ceil(PING_COUNT).max(1)));
+            } else if !pinged.is_empty() {
+                // No leader passes on another worker's reply, so each worker pings one node.
+                pinged = vec![pinged[(turn % pinged.len() as u64) as usize]];
+            }
+            for source in pinged {
+                monitor.request_ping(now, source.node, source.address);
             }
         }
         let answered = sources.filter(|source| {

@@ -48,7 +48,7 @@ impl LeaderView {
     pub fn get_scope(&self, now: Duration) -> Scope<'_> {
         Scope {
             lost_by_leader: self.is_current(now).then_some(&self.repeatedly_lost),
-            queued_nodes: self.has_leader(now).then_some(&self.queued_nodes),
+            queued_nodes: Some(&self.queued_nodes),
         }
     }
 

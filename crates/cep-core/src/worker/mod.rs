@@ -266,7 +266,7 @@ impl Worker {
         self.is_acknowledged = true;
         self.leader.handle_attached(self.checked_at);
         self.reporter.set_attached(true);
-        self.throttled.is_inherited = true;
+        self.throttled.handle_attached(self.checked_at);
         self.download_reporter.handle_attached();
     }
 
@@ -286,7 +286,7 @@ impl Worker {
             WorkerCommand::LostCells(cells) => {
                 let lost = self.coverage.positions.expand_cells(&cells);
                 self.leader.handle_lost_cells(now, lost);
-                self.throttled.handle_lost_cells();
+                self.throttled.handle_lost_cells(now);
             }
             WorkerCommand::Throttled(sources) => self.handle_throttled(now, &sources),
             WorkerCommand::RelayBusy => self.leader.relay_busy_at = Some(now),

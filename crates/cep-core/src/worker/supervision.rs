@@ -121,7 +121,8 @@ impl Worker {
                 _ if self.throttled.is_queued(address) => {}
                 Silence::NeedsProbe => self.actions.push_back(Action::Probe(address)),
                 // The leader moves the work of a throttled node.
-                Silence::Slow if self.throttled.contains(address) => {}
+                Silence::Slow
+                    if self.throttled.contains(address) && self.leader.has_leader(now) => {}
                 Silence::Slow => self.release_source(address),
             }
         }

@@ -406,6 +406,7 @@ impl Gate {
         &self,
         now: f64,
         receiver: PeerKey,
+        receiver_count: u64,
         has_announced: bool,
     ) -> ThrottledSource {
         let is_unresponsive = match self.is_attached() {
@@ -418,6 +419,7 @@ impl Gate {
             is_admitted: self.slots.contains_key(&receiver),
             is_unresponsive,
             waiter_count: (self.throttle.as_ref()).map_or(0, |it| it.queue.borrow().len() as u64),
+            receiver_count,
             has_announced,
         }
     }

@@ -256,8 +256,9 @@ impl Gates {
         has_announced: impl Fn(NodeId) -> bool,
     ) -> Vec<ThrottledSource> {
         let gates = self.throttled.iter().map(|&key| &self.gates[key]);
-        Vec::from_iter(
-            gates.map(|gate| gate.describe_throttle(now, receiver, has_announced(gate.node))),
-        )
+        let receiver_count = self.receivers.len() as u64;
+        Vec::from_iter(gates.map(|gate| {
+            gate.describe_throttle(now, receiver, receiver_count, has_announced(gate.node))
+        }))
     }
 }

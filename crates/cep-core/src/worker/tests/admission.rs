@@ -25,6 +25,7 @@ fn run_throttled(scenario: &mut Scenario, admission: Admission, duration_s: u32)
         is_admitted: admission == Admission::Admitted,
         is_unresponsive: admission == Admission::Unresponsive,
         waiter_count: 1,
+        receiver_count: 1,
         has_announced: admission == Admission::Announced,
     });
     for _ in 0..duration_s {
@@ -211,6 +212,31 @@ fn queued_worker_completes_without_a_leader() {
     run_throttled(&mut scenario, Admission::Queued, 5);
     scenario.lost_cells = None;
     scenario.run(12 * SECOND, &serve_all);
+    scenario.assert_complete();
+}
+
+#[test]
+fn waiters_of_a_long_queue_admit_themselves_later_without_a_leader() {
+    let mut scenario = Scenario::new();
+    let sources = [0, 1].map(|index| ThrottledSource {
+        node: NodeId(index.into()),
+        address: get_source(index).address,
+        is_admitted: false,
+        is_unresponsive: false,
+        waiter_count: 0,
+        receiver_count: 128,
+        has_announced: false,
+    });
+    scenario.worker.seed = 100;
+    (scenario.worker).handle_command(scenario.now, WorkerCommand::Throttled(sources.into()));
+    (scenario.lost_cells, scenario.has_replica) = (None, false);
+    scenario.run(70 * SECOND, &serve_all);
+    assert_eq!(
+        scenario.count_actions(|it| matches!(it, Action::Pull(_))),
+        0
+    );
+    assert_eq!(count_reports(&scenario), 0);
+    scenario.run(10 * SECOND, &serve_all);
     scenario.assert_complete();
 }
 
