@@ -196,7 +196,7 @@ async fn fetch_block(
         leaves: leaves.clone(),
         anchors: Anchors::root(),
     };
-    let mut fetch = create_direct_fetch(pool, share, version, &sources, block);
+    let mut fetch = create_direct_fetch(pool, share, version, sources.into_iter(), block);
     loop {
         let (source, mut response) = match fetch.next_response().await {
             Ok(answer) => answer,

@@ -25,6 +25,12 @@ impl Location {
     pub fn iter_labels(&self) -> impl Iterator<Item = &str> {
         self.0.split_terminator('/')
     }
+
+    /// Returns the number of outermost labels that both have.
+    pub fn count_common_labels(&self, other: &Self) -> usize {
+        let pairs = self.iter_labels().zip(other.iter_labels());
+        pairs.take_while(|(left, right)| left == right).count()
+    }
 }
 
 impl TryFrom<String> for Location {

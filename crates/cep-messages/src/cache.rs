@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use cep_layout::{LEAF_BYTES, PeerId, RangeSet, SegmentId, VersionId};
+use cep_layout::{LEAF_BYTES, Location, PeerId, RangeSet, SegmentId, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// A cache stores, loads and verifies aligned *chunks* of `1 << CHUNK_SHIFT` bytes.
@@ -43,6 +43,23 @@ pub fn derive_cache_peer(holder: PeerId, version: VersionId) -> PeerId {
 /// Returns whether `peer` selects a cache.
 pub fn is_cache_peer(peer: PeerId) -> bool {
     peer.0 / CACHE_PEER.0 == 1
+}
+
+/// The hash of the outermost label of a location. The default is that of all hosts without labels.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Site(u32);
+
+impl From<&Location> for Site {
+    fn from(location: &Location) -> Self {
+        Self(
+            location
+                .iter_labels()
+                .next()
+                .map_or(0, crate::share::hash_name),
+        )
+    }
 }
 
 /// The unit of placement and eviction: the bytes of a segment in one aligned range of its file.
@@ -112,6 +129,12 @@ pub enum CacheReport {
         victim_idle_time: Duration,
         size: CacheSize,
     },
+    /// Like [`Self::Demand`], for the readers at another `site`, whatever the holder's load.
+    RemoteDemand {
+        site: Site,
+        sent: Vec<Line>,
+        repeated: Vec<Line>,
+    },
 }
 
 /// From the leader to a node.
@@ -121,6 +144,10 @@ pub enum CacheCommand {
     Refer(Vec<(Line, Option<Referral>)>),
     /// Deletes the cached lines of a version that the catalog does not have.
     RemoveVersion(VersionId),
+    /// Replaces the other sites that have caches. Readers at any further site count as local.
+    SetRemoteSites(Vec<Site>),
+    /// Like [`Self::Refer`], for the readers at one of those sites.
+    ReferRemote(Site, Vec<(Line, Option<Referral>)>),
 }
 
 /// The cache of one line.

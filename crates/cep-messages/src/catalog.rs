@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{
-    FileId, FileRecord, Hash, NodeId, RangeSet, RecordCursor, SegmentId, SegmentRecord, Selection,
-    VersionId, VersionInfo, VersionName,
+    FileId, FileRecord, Hash, Location, NodeId, RangeSet, RecordCursor, SegmentId, SegmentRecord,
+    Selection, VersionId, VersionInfo, VersionName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -227,6 +227,8 @@ pub struct RecordPage {
     pub segments: Vec<SegmentRecord>,
     /// The holders in `segments` that the cluster has not forgotten.
     pub holders: BTreeMap<NodeId, NodeContact>,
+    /// The locations of those `holders` that have stated one to the leader.
+    pub locations: BTreeMap<NodeId, Location>,
     /// The start of the next page, if there is one.
     pub next: Option<RecordCursor>,
 }
@@ -246,6 +248,7 @@ impl RecordPage {
             files: Vec::new(),
             segments: Vec::new(),
             holders: BTreeMap::new(),
+            locations: BTreeMap::new(),
             next: None,
         }
     }

@@ -11,6 +11,7 @@ use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::Site;
 use crate::dispatch::Rank;
 use crate::share::Share;
 
@@ -141,6 +142,8 @@ pub struct Pull {
     /// The share that pays for the response. Only a node may pull for another owner: a source
     /// replaces the owner in any other pull with that of the connection's credential.
     pub share: Share,
+    /// That of the receiver. A holder refers it to the caches there.
+    pub site: Site,
     /// 0 selects the short part of `share`. Otherwise, lower values are served first.
     pub priority: u8,
     /// Whether a source that other receivers saturate answers [`FromSource::Busy`] instead.
@@ -165,6 +168,7 @@ impl Pull {
             source: None,
             rank: None,
             share: Share::default(),
+            site: Site::default(),
             priority: 0,
             is_optional: false,
             is_referable: false,

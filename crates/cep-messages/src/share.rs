@@ -111,7 +111,7 @@ impl Share {
     }
 }
 
-fn hash_name(name: &str) -> u32 {
+pub(crate) fn hash_name(name: &str) -> u32 {
     let [a, b, c, d, ..] = *blake3::hash(name.as_bytes()).as_bytes();
     u32::from_le_bytes([a, b, c, d])
 }

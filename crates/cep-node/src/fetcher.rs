@@ -11,7 +11,7 @@ use cep_core::source_choice::{Source, SourceWait};
 use cep_layout::{NodeId, SegmentRecord};
 use cep_messages::catalog::RecordPage;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
-use cep_peer::internal::{Lane, Pool, Refusal, Response, list_sources, select_read_ahead};
+use cep_peer::internal::{Lane, Pool, Refusal, Replicas, Response, select_read_ahead};
 use cep_proof::{Block, ProofError, Tree};
 use cep_store::holder::{FetchBlocks, record_progress};
 use cep_transport::RateLimiter;
@@ -117,7 +117,7 @@ impl BlockFetcher {
     }
 
     fn list_sources(&self, holders: &[NodeId]) -> Vec<Source> {
-        list_sources(holders, &self.records.holders)
+        Replicas::new(holders, &self.records, self.pool.get_location()).sources
     }
 
     /// Returns the output of `future`, or none if the node shuts down. That drops a task, whereas a

@@ -92,8 +92,8 @@ impl Holder {
 
     fn report_changes(&self, session: &Session, reported_load: &mut UploadLoad) {
         let send = |report| session.send(Report::Holder(report));
-        let reports = [self.cache.take_report(), self.cache.demand.take_report()];
-        for report in reports.into_iter().flatten() {
+        let contents = self.cache.take_report().into_iter();
+        for report in contents.chain(self.cache.demand.take_reports()) {
             send(HolderReport::Cache(report));
         }
         let load = self.server.get_upload_load();

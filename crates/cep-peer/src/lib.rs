@@ -37,9 +37,7 @@ pub use transfer::{
 pub mod internal {
     pub use crate::agent::protocol as agent_protocol;
     pub use crate::client::create_direct_fetch;
-    pub use crate::pool::{
-        FetchCounts, Lane, Pool, Refusal, Response, list_sources, order_replicas,
-    };
+    pub use crate::pool::{FetchCounts, Lane, Pool, Refusal, Replicas, Response};
     pub use crate::pull::Receiver;
     pub use crate::source::select_read_ahead;
     pub use crate::transfer::{Attachment, AttachmentEvent, Holders};

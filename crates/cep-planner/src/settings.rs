@@ -1,14 +1,19 @@
 //! The parameters of the dispatch policy. Durations are in *rounds*; see [`crate::time_scale`].
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::str::FromStr;
 
+use cep_layout::{Location, parse_size};
 use serde::{Deserialize, Deserializer, de};
 
 /// A setting that does not exist or has an invalid value.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("invalid planner settings: {0}")]
 pub struct SettingsError(toml::de::Error);
+
+/// The rates out of and into each location that has stated ones, by its labels.
+pub type LinkRates = BTreeMap<String, [f64; 2]>;
 
 /// The parameters of the dispatch policy. `journal/cost-model.md` has the effect of each.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
@@ -38,6 +43,9 @@ pub struct Settings {
     pub host_affinity: bool,
     /// The number of receivers that an idle node gets before any of them has completed a cell.
     pub initial_slot_count: NonZeroU16,
+    /// Set by `rate:LOCATION=RATE` or `rate:LOCATION=OUT:IN`. Other rates are estimated.
+    #[serde(skip)]
+    pub link_rates: LinkRates,
 }
 
 impl Default for Settings {
@@ -52,6 +60,7 @@ impl Default for Settings {
             minimize_mean_wait: false,
             host_affinity: true,
             initial_slot_count: const { NonZeroU16::new(4).unwrap() },
+            link_rates: LinkRates::new(),
         }
     }
 }
@@ -73,8 +82,43 @@ impl FromStr for Settings {
     type Err = SettingsError;
 
     fn from_str(text: &str) -> Result<Self, SettingsError> {
-        toml::from_str(&text.replace(',', "\n")).map_err(SettingsError)
+        let (mut link_rates, mut lines) = (LinkRates::new(), Vec::new());
+        for entry in text.split(',') {
+            let Some(pair) = entry.trim().strip_prefix("rate:") else {
+                lines.push(entry);
+                continue;
+            };
+            let describe = |cause| SettingsError(de::Error::custom(format!("{entry:?}: {cause}")));
+            let (location, rates) = parse_link_rates(pair).map_err(describe)?;
+            if link_rates.insert(location.to_string(), rates).is_some() {
+                return Err(describe("the location has two rates".to_owned()));
+            }
+        }
+        let settings = toml::from_str(&lines.join("\n")).map_err(SettingsError)?;
+        Ok(Self {
+            link_rates,
+            ..settings
+        })
     }
+}
+
+/// Parses `LOCATION=RATE` or `LOCATION=OUT:IN`.
+fn parse_link_rates(text: &str) -> Result<(Location, [f64; 2]), String> {
+    let pair = text
+        .split_once('=')
+        .filter(|(location, _)| !location.is_empty());
+    let (location, rates) = pair.ok_or("expected rate:LOCATION=RATE or rate:LOCATION=OUT:IN")?;
+    let parse_rate = |text: &str| match parse_size(text.strip_suffix("/s").unwrap_or(text)) {
+        Ok(0) => Err("a rate must be at least 1 byte per second".to_owned()),
+        result => result
+            .map(|rate| rate as f64)
+            .map_err(|error| error.to_string()),
+    };
+    let (outbound, inbound) = rates.split_once(':').unwrap_or((rates, rates));
+    let location = location
+        .parse::<Location>()
+        .map_err(|error| error.to_string())?;
+    Ok((location, [parse_rate(outbound)?, parse_rate(inbound)?]))
 }
 
 #[cfg(test)]
@@ -85,7 +129,21 @@ mod tests {
     fn parses_overrides_and_rejects_invalid_ones() {
         let settings: Settings = "staging=false,round_count=9".parse().unwrap();
         assert_eq!((settings.staging, settings.round_count), (false, 9.0));
+        let settings: Settings = "rate:a/1=2MB,staging=false,rate:b=1kB:3kB/s"
+            .parse()
+            .unwrap();
+        let expected = [("a/1".to_owned(), [2e6, 2e6]), ("b".to_owned(), [1e3, 3e3])];
+        assert_eq!(
+            (settings.staging, settings.link_rates),
+            (false, expected.into())
+        );
         for text in [
+            "rate:a",
+            "rate:=1MB",
+            "rate:a//b=1MB",
+            "rate:a=0",
+            "rate:a=1:2:3",
+            "rate:a=1,rate:a=2",
             "stagin=false",
             "staging",
             "round_count=-1",

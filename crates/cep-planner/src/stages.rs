@@ -6,7 +6,7 @@
 use cep_layout::{RangeSet, Selection, SelectionItem, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
 use cep_messages::share::Share;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cells::{self, CellCounts, CellMask, RegionId};
 use crate::index::{Region, Role};
@@ -20,6 +20,8 @@ const MIN_DEMAND_SHARE: f64 = 0.85;
 /// The number of receivers that each staged copy serves at most.
 const FAN_OUT: u32 = 128;
 const MAX_STAGE_COUNT: usize = 8;
+/// The number of a job's workers whose sites may get its stages.
+const SITE_SAMPLE_COUNT: usize = 256;
 /// The number of regions that one decision stages at most.
 const MAX_REGION_COUNT: usize = 256;
 /// The time without demand, or without a registration, after which a stage is stopped.
@@ -224,8 +226,17 @@ impl Stages {
         if time_scale.time_left_s < 8.0 * time_scale.round_s {
             return;
         }
+        // A stage at any other site would only add two crossings of that site's link.
+        let workers = state.jobs[share].receivers.iter().copied();
+        let workers = workers.filter(|&key| state.index[key].role != Role::Stage);
+        let storage = &state.versions[&id].storage;
+        let has_cells = |&key: &PeerKey| storage.find_share(key).is_some_and(|own| own.len() > 0);
+        let peers =
+            (workers.take(SITE_SAMPLE_COUNT)).chain(storage.iter_holders().filter(has_cells));
+        let sites: FxHashSet<_> = peers.map(|key| state.network.find_site(key)).collect();
         let holders = state.peers.list_holders().into_iter();
         let holders: Vec<_> = holders
+            .filter(|&holder| sites.contains(&state.network.find_site(holder)))
             .filter_map(|holder| Some((holder, get_spare_bytes(state, share, holder)?)))
             .collect();
         let found = (!holders.is_empty()).then(|| self.find_hot_cells(state, id));

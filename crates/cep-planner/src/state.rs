@@ -84,6 +84,7 @@ impl State {
     pub fn new(term: u64, settings: Settings) -> Self {
         Self {
             term,
+            network: Network::new(settings.link_rates.clone()),
             settings,
             now: 0.0,
             time_scale: TimeScale::default(),
@@ -95,7 +96,6 @@ impl State {
             versions: FxHashMap::default(),
             active_versions: Vec::new(),
             index: DemandIndex::default(),
-            network: Network::default(),
             assignments: Assignments::default(),
             gates: Gates::default(),
             histories: SecondaryMap::new(),

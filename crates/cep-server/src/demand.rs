@@ -1,4 +1,6 @@
 //! A holder's side of the cache: what it has sent, and where it refers direct reads.
+//!
+//! Each remote site has a record of its own. Its link is taken to limit its readers at all times.
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -8,8 +10,8 @@ use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, RangeSet};
 use cep_messages::cache::{
-    CHUNK_LEAF_COUNT, CacheReport, Chunk, Line, MAX_LISTED_LINE_COUNT, Referral, get_line_shift,
-    iter_chunk_indexes,
+    CHUNK_LEAF_COUNT, CacheReport, Chunk, Line, MAX_LISTED_LINE_COUNT, Referral, Site,
+    get_line_shift, iter_chunk_indexes,
 };
 use cep_messages::dispatch::UploadLoad;
 use cep_messages::pull::Pull;
@@ -42,15 +44,32 @@ pub enum Decision {
     Wait(PendingReferral),
 }
 
-/// The first line of each block of a direct read, and whether most of the block was sent before.
-pub struct PendingReferral(Vec<Option<(Line, bool)>>);
+/// The first line of each block of a direct read, and whether most of the block was sent before;
+/// and the reader's site.
+pub struct PendingReferral(Vec<Option<(Line, bool)>>, Site);
 
 pub struct Demand {
     store: Arc<HolderStore>,
-    state: Mutex<State>,
+    states: Mutex<States>,
     /// Signalled when a direct read waits for a report.
     pub has_urgent_report: Notify,
     referrals_changed: Notify,
+}
+
+struct States {
+    local: State,
+    /// The other sites that have caches. Each gets its state with its first pull or referral.
+    remote: FxHashMap<Site, Option<State>>,
+}
+
+impl States {
+    /// Returns the state of the readers at `site`, and whether that is remote.
+    fn select_state(&mut self, site: Site) -> (&mut State, bool) {
+        match self.remote.get_mut(&site) {
+            Some(state) => (state.get_or_insert_with(|| State::new(true)), true),
+            None => (&mut self.local, false),
+        }
+    }
 }
 
 struct State {
@@ -93,6 +112,33 @@ impl SentLeaves {
 }
 
 impl State {
+    fn new(is_attached: bool) -> Self {
+        let now = Instant::now();
+        Self {
+            chunks: LruCache::new(CHUNK_COUNT),
+            referrals: is_attached.then(FxHashMap::default),
+            sent: LruCache::new(CHUNK_COUNT),
+            repeated: Vec::new(),
+            deadlines: LruCache::new(CHUNK_COUNT),
+            limited_until: now,
+            sample: (now, UploadLoad::default()),
+            requested_bytes: 0,
+        }
+    }
+
+    /// Returns the lines that have recently been sent, and those that have been repeated.
+    fn take_lines(&mut self, now: Instant) -> Option<(Vec<Line>, Vec<Line>)> {
+        if self.sent.is_empty() {
+            return None;
+        }
+        let sent = std::iter::from_fn(|| self.sent.pop_lru());
+        let recent = sent.filter(|&(_, time)| now < time + LIMITED_DURATION);
+        let sent = recent.map(|(line, _)| line).collect();
+        let mut repeated = std::mem::take(&mut self.repeated);
+        repeated.truncate(MAX_LISTED_LINE_COUNT);
+        Some((sent, repeated))
+    }
+
     /// Records that responses are waiting, unless most of them come from the cache or from stages.
     fn record_backlog(&mut self, now: Instant, load: UploadLoad) {
         let sent_bytes = load.sent_bytes.saturating_sub(self.sample.1.sent_bytes);
@@ -137,20 +183,13 @@ impl State {
 
 impl Demand {
     pub fn new(store: Arc<HolderStore>) -> Self {
-        let now = Instant::now();
-        let state = State {
-            chunks: LruCache::new(CHUNK_COUNT),
-            referrals: None,
-            sent: LruCache::new(CHUNK_COUNT),
-            repeated: Vec::new(),
-            deadlines: LruCache::new(CHUNK_COUNT),
-            limited_until: now,
-            sample: (now, UploadLoad::default()),
-            requested_bytes: 0,
+        let states = States {
+            local: State::new(false),
+            remote: FxHashMap::default(),
         };
         Self {
             store,
-            state: Mutex::new(state),
+            states: Mutex::new(states),
             has_urgent_report: Notify::new(),
             referrals_changed: Notify::new(),
         }
@@ -161,12 +200,13 @@ impl Demand {
         let Some(cell_shift) = self.store.get_cell_shift(pull.version) else {
             return Decision::Serve;
         };
-        let state = &mut *self.state.lock();
+        let states = &mut *self.states.lock();
         let leaf_count: u64 = pull.blocks.iter().map(|block| block.leaves.count()).sum();
-        state.requested_bytes += leaf_count * LEAF_BYTES;
-        backlog.inspect(|&load| state.record_backlog(now, load));
-        let is_limited = now < state.limited_until && state.referrals.is_some();
-        let mut pending = PendingReferral(Vec::new());
+        states.local.requested_bytes += leaf_count * LEAF_BYTES;
+        backlog.inspect(|&load| states.local.record_backlog(now, load));
+        let (state, is_remote) = states.select_state(pull.site);
+        let is_limited = (is_remote || now < state.limited_until) && state.referrals.is_some();
+        let mut pending = PendingReferral(Vec::new(), pull.site);
         for block in &pull.blocks {
             let (mut first_line, mut repeated_count) = (None, 0);
             for index in iter_chunk_indexes(&block.leaves) {
@@ -210,7 +250,8 @@ impl Demand {
     pub async fn wait_for_referrals(&self, pending: PendingReferral) -> Option<Addresses> {
         loop {
             let change = pin!(self.referrals_changed.notified());
-            let result = self.state.lock().find_addresses(Instant::now(), &pending);
+            let result = (self.states.lock().select_state(pending.1).0)
+                .find_addresses(Instant::now(), &pending);
             match result {
                 Ok(addresses) => return addresses.iter().any(Option::is_some).then_some(addresses),
                 Err(deadline) => drop(timeout_at(deadline, change).await),
@@ -220,14 +261,33 @@ impl Demand {
 
     /// Discards the referrals at the start or the end of a session.
     pub fn set_attached(&self, is_attached: bool) {
-        let mut state = self.state.lock();
-        state.referrals = is_attached.then(FxHashMap::default);
-        state.deadlines.clear();
+        let mut states = self.states.lock();
+        states.local.referrals = is_attached.then(FxHashMap::default);
+        states.local.deadlines.clear();
+        states.remote.clear();
         self.referrals_changed.notify_waiters();
     }
 
-    pub fn update_referrals(&self, updates: Vec<(Line, Option<Referral>)>) {
-        let (now, state) = (Instant::now(), &mut *self.state.lock());
+    /// Replaces the other sites that have caches.
+    pub fn set_remote_sites(&self, sites: &[Site]) {
+        let remote = &mut self.states.lock().remote;
+        *remote = (sites.iter())
+            .map(|site| (*site, remote.remove(site).flatten()))
+            .collect();
+    }
+
+    /// Changes the caches of the readers at `remote_site`, or else of the local ones.
+    pub fn update_referrals(
+        &self,
+        remote_site: Option<Site>,
+        updates: Vec<(Line, Option<Referral>)>,
+    ) {
+        let (now, states) = (Instant::now(), &mut *self.states.lock());
+        let state = match remote_site {
+            Some(site) if states.remote.contains_key(&site) => states.select_state(site).0,
+            Some(_) => return,
+            None => &mut states.local,
+        };
         for (line, referral) in updates {
             if let Some(deadline) = state.deadlines.peek_mut(&line) {
                 *deadline = now.min(*deadline);
@@ -248,7 +308,7 @@ impl Demand {
 
     /// Updates whether the holder limits its readers, from the counters of its process.
     pub fn sample_load(&self, load: UploadLoad) {
-        let (now, mut state) = (Instant::now(), self.state.lock());
+        let (now, state) = (Instant::now(), &mut self.states.lock().local);
         let busy_time = Duration::from_millis(load.busy_ms.saturating_sub(state.sample.1.busy_ms));
         if busy_time > (now - state.sample.0).mul_f64(MIN_BUSY_SHARE) {
             state.record_backlog(now, load);
@@ -256,17 +316,23 @@ impl Demand {
         (state.sample, state.requested_bytes) = ((now, load), 0);
     }
 
-    /// Returns the recent demand that has not been reported, if the holder limits its readers.
-    pub fn take_report(&self) -> Option<CacheReport> {
-        let (now, mut state) = (Instant::now(), self.state.lock());
-        if now >= state.limited_until || state.sent.is_empty() {
-            return None;
+    /// Returns the recent demand that has not been reported: that of each remote site, and that of the
+    /// local readers if the holder limits them.
+    pub fn take_reports(&self) -> Vec<CacheReport> {
+        let (now, states) = (Instant::now(), &mut *self.states.lock());
+        let mut reports = Vec::new();
+        if now < states.local.limited_until {
+            let lines = states.local.take_lines(now);
+            reports.extend(lines.map(|(sent, repeated)| CacheReport::Demand { sent, repeated }));
         }
-        let sent = std::iter::from_fn(|| state.sent.pop_lru());
-        let recent = sent.filter(|&(_, time)| now < time + LIMITED_DURATION);
-        let sent = recent.map(|(line, _)| line).collect();
-        let mut repeated = std::mem::take(&mut state.repeated);
-        repeated.truncate(MAX_LISTED_LINE_COUNT);
-        Some(CacheReport::Demand { sent, repeated })
+        for (&site, state) in &mut states.remote {
+            let lines = state.as_mut().and_then(|state| state.take_lines(now));
+            reports.extend(lines.map(|(sent, repeated)| CacheReport::RemoteDemand {
+                site,
+                sent,
+                repeated,
+            }));
+        }
+        reports
     }
 }

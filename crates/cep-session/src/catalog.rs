@@ -84,6 +84,7 @@ pub async fn fetch_pages(
         records.files.extend(page.files);
         records.segments.extend(page.segments);
         records.holders.extend(page.holders);
+        records.locations.extend(page.locations);
         records.next = page.next;
     }
     Ok(records)

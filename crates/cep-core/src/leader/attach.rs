@@ -121,7 +121,8 @@ impl Leader {
                 self.planner.add_holder(now, peer, node, address);
                 self.planner
                     .set_location(peer, &self.sessions[&session_id].location);
-                self.caches.add_node(node, address);
+                let site = (&self.sessions[&session_id].location).into();
+                self.caches.add_node(node, address, site);
                 Ok(Reply::Acknowledged { peer })
             }
             Attachment::Stage(stage) => self.attach_stage(now, state, session_id, caller, stage),

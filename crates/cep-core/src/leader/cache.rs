@@ -1,4 +1,4 @@
-//! Places the lines that holders report on the caches of idle nodes. See `docs/cache.md`.
+//! Places the lines that holders report on the caches of the idle nodes of one site. See `docs/cache.md`.
 //!
 //! A line is *reserved* when a holder first sends it, becomes *active* when further reads would be
 //! repetitions, and is *filled* once its cache has announced it. Readers pull active and filled
@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use cep_layout::{Manifest, NodeId, Placement, RangeSet, VersionId};
 use cep_messages::cache::{
-    CacheCommand, CacheReport, CacheSize, Line, MAX_LISTED_LINE_COUNT, Referral, get_line_shift,
-    get_min_victim_idle_time,
+    CacheCommand, CacheReport, CacheSize, Line, MAX_LISTED_LINE_COUNT, Referral, Site,
+    get_line_shift, get_min_victim_idle_time,
 };
 
 /// The number of idle nodes per limiting holder from which caches replace the holders.
@@ -68,20 +68,20 @@ impl Node {
 pub(super) struct MergedCacheReports {
     /// Whether each changed line is now cached, and the latest idle time of the victim and size.
     contents: Option<(BTreeMap<Line, bool>, Duration, CacheSize)>,
-    /// The sent and the repeated lines. Those beyond the limit of one report are dropped.
-    demand: Option<[Vec<Line>; 2]>,
+    /// The sent and the repeated lines of local readers, and of each remote site. Those beyond the
+    /// limit of one report are dropped.
+    demand: BTreeMap<Option<Site>, [Vec<Line>; 2]>,
 }
 
 impl MergedCacheReports {
     pub fn add_report(&mut self, report: CacheReport) {
         match report {
-            CacheReport::Demand { sent, repeated } => {
-                let lists = self.demand.get_or_insert_default().iter_mut();
-                for (list, lines) in lists.zip([sent, repeated]) {
-                    list.extend(lines);
-                    list.truncate(MAX_LISTED_LINE_COUNT);
-                }
-            }
+            CacheReport::Demand { sent, repeated } => self.add_demand(None, [sent, repeated]),
+            CacheReport::RemoteDemand {
+                site,
+                sent,
+                repeated,
+            } => self.add_demand(Some(site), [sent, repeated]),
             CacheReport::Contents {
                 added,
                 removed,
@@ -96,6 +96,13 @@ impl MergedCacheReports {
         }
     }
 
+    fn add_demand(&mut self, site: Option<Site>, lines: [Vec<Line>; 2]) {
+        for (list, lines) in self.demand.entry(site).or_default().iter_mut().zip(lines) {
+            list.extend(lines);
+            list.truncate(MAX_LISTED_LINE_COUNT);
+        }
+    }
+
     pub fn into_reports(self) -> impl Iterator<Item = CacheReport> {
         let contents = self.contents.map(|(changes, victim_idle_time, size)| {
             let (added, removed) = changes.keys().partition(|line| changes[line]);
@@ -106,7 +113,17 @@ impl MergedCacheReports {
                 size,
             }
         });
-        let demand = (self.demand).map(|[sent, repeated]| CacheReport::Demand { sent, repeated });
+        let demand = self
+            .demand
+            .into_iter()
+            .map(|(site, [sent, repeated])| match site {
+                Some(site) => CacheReport::RemoteDemand {
+                    site,
+                    sent,
+                    repeated,
+                },
+                None => CacheReport::Demand { sent, repeated },
+            });
         contents.into_iter().chain(demand)
     }
 }
@@ -130,6 +147,19 @@ pub(super) struct Caches {
 }
 
 impl Caches {
+    /// Returns the caches of another site, which has the same versions and no node yet.
+    pub fn create_sibling(&self) -> Self {
+        Self {
+            versions: self.versions.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether any node has announced a cache.
+    pub fn has_cache(&self) -> bool {
+        self.nodes.values().any(|node| node.size.is_some())
+    }
+
     pub fn set_version(
         &mut self,
         id: VersionId,
@@ -174,6 +204,11 @@ impl Caches {
                 self.limit_unfilled_lines(id);
             }
         }
+        self.repeat_referrals(id);
+    }
+
+    /// Tells the holder `id`, which may be at another site, the caches of all its lines.
+    pub fn repeat_referrals(&mut self, id: NodeId) {
         let lines = self
             .routes
             .keys()
@@ -209,20 +244,9 @@ impl Caches {
                     // The load may have turned out to be even.
                     self.cancel_reservations(|node| idle_nodes.binary_search(&node).is_err());
                 }
-                for &line in sent.iter().chain(&repeated) {
-                    self.reserve_line(now, line, &idle_nodes);
-                }
-                for line in repeated {
-                    if !self.routes.contains_key(&line)
-                        && let Some(node) = self.select_node(&line, &idle_nodes, |_| true)
-                    {
-                        self.route_unstored_line(now, line, node);
-                    }
-                    self.activate_line(line);
-                    let referral = self.get_referral(&line);
-                    self.referrals.entry(id).or_default().push((line, referral));
-                }
+                self.place_lines(now, id, &sent, repeated);
             }
+            CacheReport::RemoteDemand { .. } => {}
             CacheReport::Contents {
                 added,
                 removed,
@@ -250,6 +274,44 @@ impl Caches {
                     self.remove_route(line);
                 }
             }
+        }
+    }
+
+    /// Applies the demand of this site's readers at the holder `id` of another site. A line with a
+    /// holder here needs no cache for that.
+    pub fn handle_remote_demand(
+        &mut self,
+        now: Duration,
+        id: NodeId,
+        mut sent: Vec<Line>,
+        repeated: Vec<Line>,
+    ) {
+        let is_remote = |line: &Line| {
+            self.get_cells(line).is_some()
+                && !(self.get_holders(line).iter()).any(|holder| self.nodes.contains_key(holder))
+        };
+        sent.retain(is_remote);
+        let (repeated, local): (Vec<_>, Vec<_>) = repeated.into_iter().partition(is_remote);
+        let answers = Vec::from_iter(local.iter().map(|&line| (line, self.get_referral(&line))));
+        self.referrals.entry(id).or_default().extend(answers);
+        self.place_lines(now, id, &sent, repeated);
+    }
+
+    /// Finds caches for the lines that the holder `id` has sent, and names those of the `repeated` ones.
+    fn place_lines(&mut self, now: Duration, id: NodeId, sent: &[Line], repeated: Vec<Line>) {
+        let idle_nodes = self.list_idle_nodes(now);
+        for &line in sent.iter().chain(&repeated) {
+            self.reserve_line(now, line, &idle_nodes);
+        }
+        for line in repeated {
+            if !self.routes.contains_key(&line)
+                && let Some(node) = self.select_node(&line, &idle_nodes, |_| true)
+            {
+                self.route_unstored_line(now, line, node);
+            }
+            self.activate_line(line);
+            let referral = self.get_referral(&line);
+            self.referrals.entry(id).or_default().push((line, referral));
         }
     }
 
@@ -375,7 +437,8 @@ impl Caches {
         let idle_holders = holders
             .iter()
             .filter(|id| idle_nodes.binary_search(id).is_ok());
-        if idle_nodes.len() - idle_holders.count() < MIN_IDLE_FACTOR * holders.len() {
+        let local_holders = holders.iter().filter(|id| self.nodes.contains_key(id));
+        if idle_nodes.len() - idle_holders.count() < MIN_IDLE_FACTOR * local_holders.count() {
             return None;
         }
         let mut candidates = (1..=idle_nodes.len())

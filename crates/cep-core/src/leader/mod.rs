@@ -13,6 +13,7 @@ mod lost_cells;
 mod observation;
 mod rates;
 mod revocation;
+mod sites;
 mod step_budget;
 #[cfg(test)]
 mod tests;
@@ -35,11 +36,11 @@ use rustc_hash::FxHashMap;
 pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
 pub use attach::Attachment;
-use cache::Caches;
 pub use cep_planner::Settings as PlannerSettings;
 pub use inbox::{Inbox, Input};
 pub use observation::{HolderObservation, Observation};
 use rates::Rates;
+use sites::SiteCaches;
 pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
 use versions::Versions;
 
@@ -93,7 +94,7 @@ struct HolderSession {
 /// The leader of one term. It must not be created twice for a term, or assignment IDs would repeat.
 pub struct Leader {
     planner: Planner,
-    caches: Caches,
+    caches: SiteCaches,
     rates: Rates,
     sessions: FxHashMap<SessionId, Session>,
     by_subject: BTreeMap<Subject, SessionId>,
@@ -122,7 +123,7 @@ impl Leader {
     pub fn with_settings(now: Duration, term: u64, settings: PlannerSettings) -> Self {
         Self {
             planner: Planner::with_settings(term, settings),
-            caches: Caches::default(),
+            caches: SiteCaches::default(),
             rates: Rates::default(),
             sessions: FxHashMap::default(),
             by_subject: BTreeMap::new(),

@@ -11,7 +11,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::source_choice::Source;
 use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
 use cep_messages::cache::{
     CacheCommand, CacheReport, CacheSize, Chunk, MAX_LISTED_LINE_COUNT, get_line_shift,
@@ -19,7 +18,7 @@ use cep_messages::cache::{
 };
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
-use cep_peer::internal::{Lane, Pool, list_sources, order_replicas};
+use cep_peer::internal::{Lane, Pool, Replicas};
 use cep_proof::{Anchors, Tree, get_leaves};
 use cep_server::{CacheOrigin, Demand};
 use cep_session::SchedulerClient;
@@ -57,7 +56,7 @@ struct Segment {
     version: VersionId,
     line_shift: u32,
     record: SegmentRecord,
-    sources: Vec<Source>,
+    replicas: Replicas,
 }
 
 /// One chunk in memory.
@@ -199,7 +198,11 @@ impl Cache {
 
     pub fn handle_command(self: &Arc<Self>, command: CacheCommand) {
         match command {
-            CacheCommand::Refer(updates) => self.demand.update_referrals(updates),
+            CacheCommand::Refer(updates) => self.demand.update_referrals(None, updates),
+            CacheCommand::ReferRemote(site, updates) => {
+                self.demand.update_referrals(Some(site), updates)
+            }
+            CacheCommand::SetRemoteSites(sites) => self.demand.set_remote_sites(&sites),
             CacheCommand::RemoveVersion(version) => {
                 self.segments.lock().clear();
                 let mut memory = self.memory.lock();
@@ -275,7 +278,7 @@ impl Cache {
             Some(Arc::new(Segment {
                 version,
                 line_shift: get_line_shift(page.version.cell_shift),
-                sources: list_sources(&record.holders, &page.holders),
+                replicas: Replicas::new(&record.holders, &page, self.client.get_location()),
                 record,
             }))
         };
@@ -424,7 +427,7 @@ impl Cache {
         if !pause.is_zero() {
             sleep(pause).await;
         }
-        let sources = order_replicas(&segment.sources, &request);
+        let sources = segment.replicas.order_for_block(&request);
         let pull = Pull {
             read_ahead,
             ..Pull::new(segment.version, vec![request])

@@ -81,6 +81,7 @@ pub struct ReadRequest {
     pub id: u64,
     pub version: VersionId,
     pub segment: SegmentRecord,
+    /// In order of preference.
     pub holders: Vec<(NodeId, SocketAddr)>,
     pub leaves: RangeSet,
     pub job: JobId,

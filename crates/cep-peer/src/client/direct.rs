@@ -22,7 +22,7 @@ use super::packed::{FileSelection, LocatedRead};
 use super::statistics::SharedStatistics;
 use crate::agent::AgentReads;
 use crate::agent::protocol::ReadRequest;
-use crate::pool::{Fetch, Lane, Pool, Refusal, order_replicas};
+use crate::pool::{Fetch, Lane, Pool, Refusal};
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
@@ -126,8 +126,13 @@ impl<'a> DirectFetch<'a> {
                         return (index, result);
                     }
                     let (version, request) = (file.location.version, block.request.clone());
-                    let mut fetch =
-                        create_direct_fetch(pool, share, version, &block.segment.sources, request);
+                    let mut fetch = create_direct_fetch(
+                        pool,
+                        share,
+                        version,
+                        block.segment.replicas.order_for_block(&block.request),
+                        request,
+                    );
                     let result = fetch_block(pool, &mut fetch, file, block).await;
                     statistics.lock().record_direct_pulls(fetch.counts);
                     (index, result)
@@ -201,7 +206,7 @@ fn plan_blocks(files: &[FileSelection]) -> Option<Vec<PlannedBlock<'_>>> {
                 window.iter().for_each(|run| leaves.push(run));
             }
             covered_bytes += selected.byte_count();
-            sources.extend(segment.sources.iter().copied());
+            sources.extend(segment.replicas.sources.iter().copied());
             blocks.extend(
                 split_leaves(&leaves, (1 << file.location.line_shift) / LEAF_BYTES)
                     .into_iter()
@@ -245,15 +250,14 @@ fn split_leaves(leaves: &RangeSet, line_leaf_count: u64) -> Vec<RangeSet> {
     blocks
 }
 
-/// Returns the fetch of one `block` of a direct read from the holders `sources`.
+/// Returns the fetch of one `block` of a direct read from the holders `sources`, in that order.
 pub fn create_direct_fetch(
     pool: &Pool,
     share: Share,
     version: VersionId,
-    sources: &[Source],
+    sources: impl Iterator<Item = Source>,
     block: BlockRequest,
 ) -> Fetch {
-    let sources = order_replicas(sources, &block);
     let pull = Pull {
         share,
         is_optional: true,
@@ -271,14 +275,14 @@ async fn read_from_agent(
     block: &PlannedBlock<'_>,
     statistics: &SharedStatistics,
 ) -> Option<Result<BlockData, Refusal>> {
-    let (LocatedSegment { record, sources }, leaves) = (block.segment, &block.request.leaves);
+    let (LocatedSegment { record, replicas }, leaves) = (block.segment, &block.request.leaves);
     let build_request = |id| ReadRequest {
         id,
         version: file.location.version,
         segment: record.clone(),
         holders: Vec::from_iter(
-            sources
-                .iter()
+            replicas
+                .order_for_block(&block.request)
                 .filter_map(|it| Some((it.holder?, it.address))),
         ),
         leaves: leaves.clone(),

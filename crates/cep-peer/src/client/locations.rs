@@ -8,7 +8,6 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::source_choice::Source;
 use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
 use cep_messages::cache::get_line_shift;
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
@@ -19,7 +18,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::ClientError;
-use crate::pool::list_sources;
+use crate::pool::Replicas;
 use crate::transfer::Holders;
 
 /// The limit of the cached paths, including those that do not exist.
@@ -46,14 +45,14 @@ impl Location {
         (self.version, &self.entry.path) == (other.version, &other.entry.path)
             && left
                 .zip(right)
-                .all(|(left, right)| left.sources == right.sources)
+                .all(|(left, right)| left.replicas.has_same_sources(&right.replicas))
     }
 }
 
 /// A segment and its holders.
 pub(super) struct LocatedSegment {
     pub record: SegmentRecord,
-    pub sources: Vec<Source>,
+    pub replicas: Replicas,
 }
 
 /// The location of a path, or `None` if the version has no such path.
@@ -212,7 +211,14 @@ impl Locations {
             None => fetch_file_records(&scheduler, &resolution).await?,
         };
         let holders = Arc::new(Holders(records.holders.clone()));
-        let locate = |entry| Arc::new(build_location(entry, &records, holders.clone()));
+        let locate = |entry| {
+            Arc::new(build_location(
+                entry,
+                &records,
+                holders.clone(),
+                self.scheduler.get_location(),
+            ))
+        };
         let entries = resolution.entries.into_iter();
         Ok(entries.map(|entry| entry.map(locate)).collect())
     }
@@ -238,7 +244,12 @@ fn build_key(version: &VersionName, path: &str) -> String {
     [version.as_str(), trim_path(path)].join("/")
 }
 
-fn build_location(entry: PathEntry, records: &RecordPage, holders: Arc<Holders>) -> Location {
+fn build_location(
+    entry: PathEntry,
+    records: &RecordPage,
+    holders: Arc<Holders>,
+    reader: &cep_layout::Location,
+) -> Location {
     let file = entry.files.start;
     let first_index = records
         .segments
@@ -247,7 +258,7 @@ fn build_location(entry: PathEntry, records: &RecordPage, holders: Arc<Holders>)
         .iter()
         .take_while(|record| entry.length.is_some() && record.file == file)
         .map(|record| LocatedSegment {
-            sources: list_sources(&record.holders, &records.holders),
+            replicas: Replicas::new(&record.holders, records, reader),
             record: record.clone(),
         });
     Location {

@@ -68,7 +68,7 @@ impl PendingRead {
     fn list_lost_holders(&self, monitor: &HolderMonitor, now: Duration) -> Vec<Source> {
         let sources = self
             .iter_failed_segments()
-            .flat_map(|segment| &segment.sources);
+            .flat_map(|segment| &segment.replicas.sources);
         let lost = sources.filter(|source| get_loss_time(monitor, now, source).is_some());
         lost.copied().collect()
     }
@@ -138,7 +138,7 @@ impl ClientState {
         for segment in pending.iter_failed_segments() {
             let fails_alike =
                 |source| lost_holders.contains(source) == loss.lost_holders.contains(source);
-            if segment.sources.iter().all(fails_alike) {
+            if segment.replicas.sources.iter().all(fails_alike) {
                 failed_bytes += ranges.intersect(path, &segment.record.extent).count_bytes();
             }
         }
@@ -172,9 +172,10 @@ impl ClientState {
     /// Returns the bytes of `pending` in its failed segments, and the time of their oldest loss.
     fn find_lost_segments(&self, pending: &PendingRead) -> Option<(UnavailableRanges, Duration)> {
         let mut lost_at = Duration::MAX;
-        for LocatedSegment { sources, .. } in pending.iter_failed_segments() {
+        for LocatedSegment { replicas, .. } in pending.iter_failed_segments() {
             lost_at = lost_at.min(self.pool.update_monitor(|monitor, now| {
-                let times = sources
+                let times = replicas
+                    .sources
                     .iter()
                     .map(|source| get_loss_time(monitor, now, source));
                 times.min().flatten()
@@ -193,7 +194,9 @@ impl ClientState {
             let is_failing =
                 |source: &Source| source.holder.is_none_or(|node| monitor.is_failing(node));
             let segments = pending.iter_failed_segments();
-            Vec::from_iter(segments.filter(|segment| segment.sources.iter().all(is_failing)))
+            Vec::from_iter(
+                segments.filter(|segment| segment.replicas.sources.iter().all(is_failing)),
+            )
         });
         pending.select_unreachable_ranges(segments)
     }

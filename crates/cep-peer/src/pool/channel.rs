@@ -41,7 +41,10 @@ impl Channel {
         &self.route
     }
 
-    pub fn send(&self, request: Request) {
+    pub fn send(&self, mut request: Request) {
+        if let Request::Pull(pull) = &mut request {
+            pull.site = self.driver.site;
+        }
         if let Some(recipient) = self.handler.as_ref().map(Arc::downgrade) {
             self.driver.update(|state, now| {
                 state.add_request(now, &self.route, recipient, request);

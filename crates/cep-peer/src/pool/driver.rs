@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cep_core::monitor::{CHECK_INTERVAL, MonitorAction};
 use cep_core::source_choice::Source;
+use cep_messages::cache::Site;
 use cep_messages::pull::{FromSource, MAX_RESPONSE_FRAME_BYTES};
 use cep_transport::executor::{has_pending_job, spawn_connection};
 use cep_transport::{Connection, Endpoint, Error, FrameReader, Service, open_data_socket};
@@ -29,6 +30,8 @@ const MAX_POLL_DURATION: Duration = Duration::from_micros(500);
 /// What the readers and the tasks of a pool share.
 pub(super) struct Driver {
     pub endpoint: Endpoint,
+    /// That of this process, which all its pulls state.
+    pub site: Site,
     /// Time zero of the monitor, and of every reader's state machine.
     pub origin: Instant,
     pub runtime: Handle,
@@ -43,11 +46,13 @@ pub(super) struct Driver {
 impl Driver {
     pub fn new(
         endpoint: Endpoint,
+        site: Site,
         connection_limit: usize,
         actions: mpsc::UnboundedSender<MonitorAction>,
     ) -> Self {
         Self {
             endpoint,
+            site,
             origin: Instant::now(),
             runtime: Handle::current(),
             checks: Mutex::default(),

@@ -7,9 +7,9 @@ use std::task::Poll;
 
 use cep_core::source_choice::{COMPARISON_DELAY, Source, SourceChoice, Step};
 use cep_layout::NodeId;
-use cep_messages::cache::{CACHE_PEER, CHUNK_LEAF_COUNT};
+use cep_messages::cache::CACHE_PEER;
 use cep_messages::catalog::NodeContact;
-use cep_messages::pull::{BlockRequest, Pull};
+use cep_messages::pull::Pull;
 use tokio::time::timeout;
 
 use super::channel::Exchange;
@@ -52,18 +52,6 @@ pub fn list_sources(holders: &[NodeId], contacts: &BTreeMap<NodeId, NodeContact>
         Some(Source { address, holder })
     };
     holders.iter().filter_map(find_source).collect()
-}
-
-/// Returns `replicas` in the order in which all readers prefer them for `block`. One replica so
-/// notices the repeated reads of a chunk, and has it in its page cache.
-pub fn order_replicas<'a>(
-    replicas: &'a [Source],
-    block: &BlockRequest,
-) -> impl Iterator<Item = Source> + use<'a> {
-    let chunk_index = block.leaves.bounds().unwrap_or_default().start / CHUNK_LEAF_COUNT;
-    let rotation = (block.segment as usize + chunk_index as usize) % replicas.len().max(1);
-    let (earlier, later) = replicas.split_at(rotation);
-    later.iter().chain(earlier).copied()
 }
 
 impl Fetch {

@@ -18,6 +18,7 @@ mod driver;
 mod fetch;
 mod monitoring;
 mod pipeline;
+mod replicas;
 mod request;
 mod state;
 #[cfg(test)]
@@ -28,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use cep_core::monitor::HolderMonitor;
 use cep_core::source_choice::{Source, SourceChoice};
-use cep_layout::{PeerId, VersionId};
+use cep_layout::{Location, PeerId, VersionId};
 use cep_messages::pull::{BlockRequest, Pull};
 use cep_session::{LivenessWatcher, SchedulerClient};
 use cep_transport::Config;
@@ -38,7 +39,8 @@ use tokio::task::JoinSet;
 
 pub use channel::Channel;
 use driver::Driver;
-pub use fetch::{Fetch, FetchCounts, Refusal, list_sources, order_replicas};
+pub use fetch::{Fetch, FetchCounts, Refusal, list_sources};
+pub use replicas::Replicas;
 pub use request::{Event, Handler, Lane, Request, Response, Route};
 
 /// The limit of the connections, unless readers wait on more. They get at most a quarter of the descriptors.
@@ -50,6 +52,7 @@ pub struct Pool(Arc<PoolOwner>);
 
 struct PoolOwner {
     driver: Arc<Driver>,
+    location: Location,
     _tasks: JoinSet<()>,
 }
 
@@ -67,6 +70,7 @@ impl Pool {
         let limit = MAX_CONNECTION_COUNT.min(cep_transport::get_descriptor_limit() / 4);
         let driver = Arc::new(Driver::new(
             client.endpoint().clone(),
+            client.get_location().into(),
             limit as usize,
             sender,
         ));
@@ -80,19 +84,26 @@ impl Pool {
         tasks.spawn(async { match checks.await {} });
         Self(Arc::new(PoolOwner {
             driver,
+            location: client.get_location().clone(),
             _tasks: tasks,
         }))
     }
 
-    /// Returns the pool that the current runtime has for `config`, or else a new one of its `client`.
+    /// Returns the pool that the current runtime has for `config` and the location of its `client`, or
+    /// else a new one.
     ///
     /// A forked process gets its own, and never touches that of its parent. No other thread may be
     /// in this function during the fork.
     pub fn get_shared(config: &Config, client: &SchedulerClient) -> Self {
-        type Key = (u32, runtime::Id, Config);
+        type Key = (u32, runtime::Id, Config, Location);
         static POOLS: std::sync::Mutex<Vec<(Key, Weak<PoolOwner>)>> =
             std::sync::Mutex::new(Vec::new());
-        let key = (std::process::id(), Handle::current().id(), config.clone());
+        let key = (
+            std::process::id(),
+            Handle::current().id(),
+            config.clone(),
+            client.get_location().clone(),
+        );
         let mut pools = POOLS.lock().unwrap_or_else(PoisonError::into_inner);
         pools.retain(|(_, pool)| pool.strong_count() > 0);
         let mut same = pools.iter().filter(|(other, _)| *other == key);
@@ -102,6 +113,10 @@ impl Pool {
         let pool = Self::new(client);
         pools.push((key, Arc::downgrade(&pool.0)));
         pool
+    }
+
+    pub fn get_location(&self) -> &Location {
+        &self.0.location
     }
 
     /// Returns time zero of the monitor.

@@ -172,7 +172,6 @@ pub(super) async fn start(
         job: request.peer.job.clone(),
         is_delegated,
     };
-    let client = client.with_location(request.peer.location.clone());
     let mut attachment = Attachment::new(
         client.clone(),
         Registration::Worker(registration.clone()),

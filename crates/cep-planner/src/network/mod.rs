@@ -11,10 +11,11 @@ pub use meters::{DelayMeter, Observation, UploadMeter};
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
 pub use topology::HOST_PREFIX;
-use topology::{Ancestors, Crossing, Direction, Topology};
+use topology::{Ancestors, Crossing, Direction, LocationKey, Topology};
 
 use crate::history::Backoff;
 use crate::peers::PeerKey;
+use crate::settings::LinkRates;
 use crate::time_scale::{self, TimeScale};
 
 /// Until a rate has been observed, a request of mean size is assumed to take this long, within
@@ -80,6 +81,17 @@ impl Default for Network {
 }
 
 impl Network {
+    pub fn new(link_rates: LinkRates) -> Self {
+        let mut network = Self::default();
+        network.topology.link_rates = link_rates;
+        network
+    }
+
+    /// Returns the outermost labeled location of `key`.
+    pub fn find_site(&self, key: PeerKey) -> Option<LocationKey> {
+        self.topology.find_site(&self.get_endpoint(key).ancestors)
+    }
+
     /// Adds a peer that uses the links of `owner`. Call [`Self::set_location`] next.
     pub fn add_peer(&mut self, now: f64, key: PeerKey, owner: PeerKey, is_holder: bool) {
         let priors = [self.worker_bytes_per_s, self.holder_bytes_per_s];

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::link::{Link, MAX_PRICE};
 use super::meters::{DelayMeter, Observation};
 use crate::peers::PeerKey;
+use crate::settings::LinkRates;
 
 slotmap::new_key_type! {
     pub struct LocationKey;
@@ -47,6 +48,8 @@ struct Location {
     links: [SharedLink; 2],
     /// The sums of its peers' upload and download rates, for the next update.
     peer_rates: [f64; 2],
+    /// The rates out of it and into it, if the operator has stated them.
+    stated_rates: Option<[f64; 2]>,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +57,7 @@ pub struct Topology {
     locations: SlotMap<LocationKey, Location>,
     /// The locations by parent and label.
     keys: FxHashMap<(LocationKey, String), LocationKey>,
+    pub link_rates: LinkRates,
     peer_count: usize,
     /// The number of locations with several peers.
     group_count: usize,
@@ -82,8 +86,13 @@ impl Topology {
                     peers: Vec::new(),
                     links: std::array::from_fn(create_link),
                     peer_rates: [0.0; 2],
+                    stated_rates: None,
                 })
             });
+            if self.locations[key].peers.is_empty() && !self.link_rates.is_empty() {
+                self.locations[key].stated_rates =
+                    self.link_rates.get(&self.format_labels(key)).copied();
+            }
             self.locations[key].peers.push(peer);
             self.group_count += usize::from(self.locations[key].peers.len() == 2);
             ancestors.push(key);
@@ -121,6 +130,12 @@ impl Topology {
         } else {
             ENTRY_PRICE
         }
+    }
+
+    /// Returns the outermost location of `ancestors`, unless that is only a host.
+    pub fn find_site(&self, ancestors: &[LocationKey]) -> Option<LocationKey> {
+        let is_labeled = |&key: &LocationKey| !self.locations[key].name.1.starts_with(HOST_PREFIX);
+        ancestors.first().copied().filter(is_labeled)
     }
 
     /// Returns whether some location has several peers.
@@ -162,10 +177,11 @@ impl Topology {
     pub fn update_links(&mut self, now: f64, round_s: f64) {
         for location in self.locations.values_mut() {
             let priors = std::mem::take(&mut location.peer_rates);
-            for (shared, prior) in location
+            for (direction, (shared, prior)) in location
                 .links
                 .iter_mut()
                 .zip(priors)
+                .enumerate()
                 .filter(|_| location.peers.len() > 1)
             {
                 let observation = Observation {
@@ -175,7 +191,10 @@ impl Topology {
                         > LATE_SHARE * shared.link.get_backlog_bytes() as f64,
                 };
                 shared.meter.update(now, 2.0 * round_s, prior, observation);
-                shared.link.bytes_per_s = shared.meter.get_rate(prior);
+                shared.link.bytes_per_s = match location.stated_rates {
+                    Some(rates) => rates[direction].min(prior),
+                    None => shared.meter.get_rate(prior),
+                };
                 let utilization =
                     shared.meter.get_throughput(now, round_s) / shared.link.bytes_per_s;
                 shared.link.price = MAX_PRICE * utilization.min(1.0).powi(2);

@@ -121,6 +121,23 @@ impl Collector<'_> {
         }
     }
 
+    /// Returns whether `key` is a cache at a site that has neither the receiver nor a holder. What it
+    /// lacks would cross that site's link twice.
+    fn is_detour(&self, key: PeerKey) -> bool {
+        let network = &self.state.network;
+        self.state.caches.count_siblings(key).is_some() && {
+            let (site, replicas) = (
+                network.find_site(key),
+                self.router.version.get_replicas(self.id),
+            );
+            let mut peers = replicas
+                .iter()
+                .map(|replica| replica.holder)
+                .chain([self.router.key]);
+            self.lost == 0 && !peers.any(|peer| network.find_site(peer) == site)
+        }
+    }
+
     fn get_depth(&self, key: PeerKey) -> usize {
         match self.result.copies.len() {
             1 => 0,
@@ -269,7 +286,7 @@ impl Collector<'_> {
             backlog_s / router.time_scale.round_s + connection_rounds < router.budget.rounds
         };
         let has_new_cells = self.cells & relay.cells & !self.result.copies[level].whole != 0;
-        if !is_available && !has_new_cells || relay.key == router.key {
+        if !is_available && !has_new_cells || relay.key == router.key || self.is_detour(relay.key) {
             return;
         }
         let is_dense = relay.is_dense && self.subtracted.is_empty();
@@ -355,6 +372,7 @@ impl Collector<'_> {
         let network = &self.state.network;
         for relay in &self.region.relays.stages {
             if relay.cells & self.cells != 0
+                && !self.is_detour(relay.key)
                 && let Some(cache_count) = self.state.caches.count_siblings(relay.key)
             {
                 let cache = self.create_candidate(relay.key, Some(relay.entry), relay.cells);

@@ -12,6 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use cep_layout::Location;
 use cep_layout::NodeId;
 use cep_messages::catalog::{
     CatalogCall, CatalogCommand, CatalogReply, MAX_NODE_ADDRESS_COUNT, Reachability,
@@ -38,6 +39,8 @@ pub struct CatalogService {
     /// Limits the threads that list the records of nodes.
     listing_permits: Arc<Semaphore>,
     node_addresses: watch::Sender<NodeAddresses>,
+    /// The location that each node has last stated to this replica.
+    node_locations: Arc<parking_lot::Mutex<std::collections::BTreeMap<NodeId, Location>>>,
 }
 
 /// Why a task has no output.
@@ -55,6 +58,7 @@ impl CatalogService {
             tasks: Arc::default(),
             version_locks: Arc::default(),
             node_addresses: watch::Sender::default(),
+            node_locations: Arc::default(),
             // Terms repeat after a restore, while nodes may still run tasks from before it.
             next_sequence: Arc::new(AtomicU64::new(rand::random::<u64>() >> 1)),
         }

@@ -4,7 +4,7 @@
 //! Every other answer, such as "unknown version", follows a linearizable read.
 
 use cep_core::catalog::{Catalog, SealedVersion};
-use cep_layout::{NodeId, SegmentId, VersionId, VersionName};
+use cep_layout::{Location, NodeId, SegmentId, VersionId, VersionName};
 use cep_messages::catalog::{CatalogReply, NodeContact, RecordPage};
 use cep_messages::session::CallError;
 
@@ -97,6 +97,19 @@ impl CatalogService {
         self.read_linearizably(&find).await?
     }
 
+    /// Records the `location` of `node` for later pages, if the credential `caller` owns that node.
+    pub fn set_node_location(&self, caller: &str, node: NodeId, location: &Location) {
+        self.raft.read(|state| {
+            let mut locations = self.node_locations.lock();
+            if (state.nodes.get(node)).is_some_and(|record| record.owner == caller) {
+                locations.insert(node, location.clone());
+            }
+            if locations.len() > 2 * cep_core::nodes::MAX_NODES {
+                locations.retain(|&node, _| state.nodes.get(node).is_some());
+            }
+        });
+    }
+
     fn add_addresses(&self, page: &mut RecordPage) {
         self.raft.read(|state| {
             for &node in page.segments.iter().flat_map(|segment| &segment.holders) {
@@ -108,5 +121,11 @@ impl CatalogService {
                 }
             }
         });
+        let locations = self.node_locations.lock();
+        let find_location = |&node| Some((node, locations.get(&node)?.clone()));
+        let known = page.holders.keys().filter_map(find_location);
+        page.locations = known
+            .filter(|(_, location)| *location != Location::default())
+            .collect();
     }
 }

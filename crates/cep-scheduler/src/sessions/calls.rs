@@ -69,6 +69,9 @@ impl Sessions {
                 )));
             }
         };
+        if let Attachment::Holder { node, location, .. } = &attachment {
+            (self.0.catalog).set_node_location(&identity.name, *node, location);
+        }
         let route = route.expect("a call that attaches a session has its route");
         self.0
             .leader

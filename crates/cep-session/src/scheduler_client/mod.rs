@@ -95,11 +95,10 @@ impl SchedulerClient {
     /// allow that and there is one.
     pub fn for_task(config: &Config, options: &crate::PeerOptions) -> Result<Self, Error> {
         let endpoint = Endpoint::new(config).map_err(Error::other)?;
-        Ok(Self::with_agent(
-            config,
-            endpoint,
-            Agent::new(config, options),
-        ))
+        Ok(
+            Self::with_agent(config, endpoint, Agent::new(config, options))
+                .with_location(options.location.clone()),
+        )
     }
 
     fn with_agent(config: &Config, endpoint: Endpoint, agent: Option<Agent>) -> Self {
@@ -112,6 +111,10 @@ impl SchedulerClient {
             location: Location::default(),
             bound_digests: Arc::default(),
         }
+    }
+
+    pub fn get_location(&self) -> &Location {
+        &self.location
     }
 
     /// Returns a handle whose sessions state `location`.

@@ -113,6 +113,7 @@ impl Receiver {
             source: planned.source,
             rank: planned.rank,
             share: self.share,
+            site: Default::default(),
             priority: planned.priority,
             is_optional: false,
             is_referable: false,

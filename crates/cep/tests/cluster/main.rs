@@ -15,6 +15,7 @@ mod failover;
 mod filesystem_faults;
 mod harness;
 mod local_cluster;
+mod locations;
 mod node_disks;
 mod operators;
 mod outages;

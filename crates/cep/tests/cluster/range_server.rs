@@ -50,6 +50,7 @@ impl Fixture {
             source: None,
             rank: None,
             share: Default::default(),
+            site: Default::default(),
             priority: 0,
             is_optional: false,
             is_referable: false,
