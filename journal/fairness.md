@@ -1,0 +1,73 @@
+# Fairness between credentials and jobs
+
+## Problem
+
+Beside a long job, a read of 1 MiB took 10.6 s in place of 0.17 s, and a download got 2% of a holder that was being drained. A job was 40% slower
+beside one with which it shared nothing. There were three causes: sources served pulls in the order of their assignments, the planner had one
+round and one remaining time for all requests, and a request's share of a saturated holder was its remaining bytes.
+
+## Design
+
+A `Share` is an owner (the hash of the credential's name, and its weight), a job, and a flag for the job's short requests.
+
+- **Sources enforce shares** with a three-level start-time fair queue (`cep-core/src/fair_queue.rs`), for the link and for each disk. That covers direct
+  reads and pulls without a leader. An idle flow restarts two recent responses behind the others, so that it keeps its share across a round trip.
+- **The weight is in the certificate.** Every source and the leader then know it, authenticated, without replicated state. A change needs a new credential.
+- **The job is not replicated.** It is sent with each attachment, as the location is, so no stored format changed.
+- **The planner gives each job a time scale, and each link a backlog per job.** With one job, the plans of the model were identical to the earlier ones.
+
+## Each step by itself
+
+Link model, scale `small`, seed 1, seconds. "Small" is the slowest of 32 requests of 1 MiB, each a job of its own, for which a fair share takes 0.21 s.
+
+| Step | 8 workers beside `disjoint` (alone: 1.29) | `mixed` beside a separate job (alone: 14.5) | Small, beside `mixed` | `hotspot`, a job per worker (one job: 13.9) |
+|---|---|---|---|---|
+| No jobs (the small ones in the long job) | 7.44 | 20.5, measured earlier | 2.46 | |
+| Fair queues at the sources | 3.30 | 18.5 | 1.44 | 14.1 |
+| And a time scale and a backlog per job | 1.41 | 15.7 | 0.57 | **22.8** |
+| And the delay of a fair queue as the cost; no stage on another job's holder | 1.33 | 14.7 | 0.49 | 14.5 |
+
+Two guesses were wrong.
+
+- **A job's own backlog is not its cost.** 192 jobs each saw an empty holder, and all queued there. The cost is now the delay of one new assignment
+  in a fair queue, which equals the whole backlog among similar jobs. Only first copies ignore it, or 50 long jobs would starve a short one.
+- **The "separate" jobs shared links after all:** the long one put stages on the other's holders. With `staging=false` the difference vanished.
+
+`mixed` with a job per worker takes 15.6 s in place of 14.4 s: equal shares at the holders are not the order that is best for the makespan.
+
+## Within one job
+
+Most requests without Slurm have no job name, so small ones must be fast inside a job too.
+
+| Option | Small, beside `mixed`: median; slowest | Beside `disjoint` |
+|---|---|---|
+| None | 1.64; 2.46 | 1.65; 3.39 |
+| Pass all queues if shorter than two rounds, and no bytes are shared | 1.47; 3.48 | 0.75; 2.29 |
+| **Below 1/8 of the job's mean size: a share of its own inside the job** | 0.37; 0.71 | 0.30; 1.05 |
+
+The first option fails because a snapshot job needs nearly every byte. Strict priority was rejected, since a stream of short requests would starve the job.
+
+The mean wait of `disjoint`, whose requests are equal (seeds 1 to 3; before: makespan 12.8 to 13.0, wait 12.7 to 13.0):
+
+| Preferred requests | Makespan | Mean wait |
+|---|---|---|
+| Those below the mean remaining time, gradually | 12.9 to 13.2 | 9.9 to 11.2 |
+| The shortest, whose links add up to the job's rate, gradually | 13.0 to 13.4 | 10.5 to 10.6 |
+| 0.4 of that rate | 13.4 to 13.5 | 9.7 to 9.8 |
+| **0.6 of that rate, as a threshold, up to an urgency of 0.5** | 12.9 to 13.2 | 9.7 to 9.9 |
+
+It costs 1.2% of that makespan. On seeds 801 to 840 of the family, both changes together move the geometric mean over the floor from 1.263 to 1.264, the
+median from 1.18 to 1.15, the p90 from 1.63 to 1.71, and the mean wait from 8.81 to 8.41 s.
+
+## Real processes
+
+REAL
+
+## What remains
+
+- A receiver reports no rate in its first 250 ms, so a short request is planned at the prior, which a long job at saturated holders makes low.
+- A receiver's own link and a location's link are shared by TCP, per connection. So are a source's memory for responses (first come, first served),
+  uncached reads that bypass the disk queue, and the slots of a throttled node (by credential only).
+- A cache's fetches belong to the cluster's share, and not to their reader's. `cep requests` does not show the job.
+- The first-copy flow and the holders' prices know no jobs. A job's time at a holder is estimated from its part of the backlog.
+- The rates of locations are averaged over the mean round of all jobs.
