@@ -59,10 +59,6 @@ The mean wait of `disjoint`, whose requests are equal (seeds 1 to 3; before: mak
 It costs 1.2% of that makespan. On seeds 801 to 840 of the family, both changes together move the geometric mean over the floor from 1.263 to 1.264, the
 median from 1.18 to 1.15, the p90 from 1.63 to 1.71, and the mean wait from 8.81 to 8.41 s.
 
-## Real processes
-
-REAL
-
 ## What remains
 
 - A receiver reports no rate in its first 250 ms, so a short request is planned at the prior, which a long job at saturated holders makes low.

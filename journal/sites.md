@@ -16,7 +16,8 @@ cached on idle nodes of another, and the last of six readers took 47 s in place 
 - **Remote bytes cross twice, not once.** Once would mean to cache on the first read, and so to store everything that is read only once.
 - **A stated rate replaces the estimate** of a location's link. It is a planner setting, because every scheduler needs it and no peer does.
 
-RATES
+On the 10 seeds with racks among 801 to 840 of the family, the true rates take the geometric mean over the floor from 1.427 to 1.369, and seed 837
+from 2.24 to 1.83. The other changes were tested for the bytes that each node sends (`crates/cep/tests/cluster/locations.rs`), and not timed over a slow link.
 
 ## What remains
 
