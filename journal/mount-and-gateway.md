@@ -20,6 +20,13 @@ So files are opened with `FOPEN_DIRECT_IO`: a call below 1 MiB is one request, a
 still be short. The price is a cache in the process, a context switch for every `read`, and no `MAP_SHARED` before Linux 6.6
 (`FUSE_DIRECT_IO_ALLOW_MMAP`). `--page-cache` is the other design. Attributes and names are cached by the kernel in both.
 
+## A 503 reads as values
+
+With the holder killed, `ncks` 4.9.3 and netCDF4-python printed `1.04847e-08 7.93111e+34 ...` for a NetCDF-3 URL, and exited with 0: the
+library ignores the status, and converted the error message to floats. The first fault script had checked the status with urllib, and the
+library only through the mount. A body that is shorter than its `Content-Length` makes libcurl fail. Every other client would lose the message
+and its retry logic, so only a request with libcurl's bare headers gets that.
+
 ## Read-ahead must not decide a read's result
 
 The client reports a loss after about 22 s, so two waits in a row miss the 30 s.

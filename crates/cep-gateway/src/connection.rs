@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use cep_vfs::Namespace;
-use hyper::header::{HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use hyper::Method;
+use hyper::header::{ACCEPT, HeaderValue, RANGE, USER_AGENT, X_CONTENT_TYPE_OPTIONS};
 
 use crate::object::ObjectReader;
-use crate::response::{Request, Response};
+use crate::response::{Request, Response, truncate_body};
 use crate::{Secret, http, s3};
 
 pub struct Connection {
@@ -33,6 +34,19 @@ impl Connection {
         // A browser must not run a published file as a page, which could read the secret in its URL.
         (response.headers_mut())
             .insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        if response.status().as_u16() >= 400 && may_ignore_status(request) {
+            return truncate_body(response);
+        }
         response
     }
+}
+
+/// Returns whether `request` has the headers of the NetCDF library: those of libcurl without options.
+/// That library takes the body of any complete response for the values of a NetCDF-3 file.
+fn may_ignore_status(request: &Request) -> bool {
+    let has_header = |name| request.headers.contains_key(name);
+    request.method == Method::GET
+        && has_header(RANGE)
+        && has_header(ACCEPT)
+        && !has_header(USER_AGENT)
 }

@@ -4,12 +4,12 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use cep_vfs::Error;
-use futures_util::{Stream, TryStreamExt};
+use futures_util::{Stream, TryStreamExt, stream};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
-use hyper::header::{ALLOW, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use hyper::header::{ALLOW, CONTENT_LENGTH, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
 
 use crate::text::escape_markup;
 
@@ -37,6 +37,17 @@ pub fn build_xml_response(status: StatusCode, element: impl Display) -> Response
 
 pub fn stream_body(blocks: impl Stream<Item = Result<Bytes, Error>> + Send + 'static) -> Body {
     StreamBody::new(blocks.map_ok(Frame::data)).boxed_unsync()
+}
+
+/// Makes the connection close after the header of `response`, and before the body that it declares.
+pub fn truncate_body(mut response: Response) -> Response {
+    set_header(&mut response, CONTENT_LENGTH, 1);
+    let failure = stream::once(async {
+        // The header is flushed only while the body is pending.
+        tokio::task::yield_now().await;
+        Err(Error::failed("the body of an error is withheld"))
+    });
+    response.map(|_| stream_body(failure))
 }
 
 /// Sets a header whose `value` is printable ASCII.

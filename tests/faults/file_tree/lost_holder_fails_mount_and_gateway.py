@@ -2,7 +2,8 @@
 
 Trigger: the only holder of the second part of some files is killed. With LEADER=0, the scheduler is killed too.
 Expected: reads of the first part succeed, also right before the boundary. Reads that need the second part fail with EIO, 503
-or an aborted response. None is short, so the NetCDF library cannot fill one with zeros. A waiting reader ends on SIGTERM.
+or an aborted response. None is short, so the NetCDF library cannot fill one with zeros. Nor does it take the
+text of a 503 for values. A waiting reader ends on SIGTERM.
 After the holder has returned, the same open file is readable.
 Failure: any other result, or a later one.
 CONTROL=1 kills nothing. PAGE_CACHE=1 mounts with --page-cache, which fails.
@@ -76,8 +77,8 @@ def terminate_reader(path):
         return process.wait(timeout=8)
 
 
-def read_netcdf_file(mountpoint, index):
-    command = [sys.executable, "-c", NETCDF_READER, mountpoint / f"b@{index}/a.nc", str(NETCDF_BOUNDARIES[index])]
+def read_netcdf_file(root, index, suffix=""):
+    command = [sys.executable, "-c", NETCDF_READER, f"{root}/b@{index}/a.nc{suffix}", str(NETCDF_BOUNDARIES[index])]
     return subprocess.run(command, capture_output=True, text=True).stdout.strip()
 
 
@@ -86,7 +87,7 @@ def find_violations():
         publish_halves(cluster, "a@1", "a", CONTENT, BOUNDARY)
         for index, boundary in enumerate(NETCDF_BOUNDARIES):
             publish_halves(cluster, f"b@{index}", "a.nc", create_netcdf_file(), boundary)
-            assert (mountpoint / f"b@{index}/a.nc").exists()
+            assert (mountpoint / f"b@{index}/a.nc").exists() and fetch_url(f"{root_url}/b@{index}/a.nc", method="HEAD")[0] == 200
         path, url = mountpoint / "a@1/a", f"{root_url}/a@1/a"
         descriptor = os.open(path, os.O_RDONLY)
         assert fetch_url(url, method="HEAD")[0] == 200
@@ -100,6 +101,7 @@ def find_violations():
             "last available bytes": (lambda: os.pread(descriptor, 99, BOUNDARY - 99), *[CONTENT[BOUNDARY - 99 : BOUNDARY]] * 2),
             "NetCDF-3, early loss": (lambda: read_netcdf_file(mountpoint, 0), "error", "0"),
             "NetCDF-3, later loss": (lambda: read_netcdf_file(mountpoint, 1), "error", "0"),
+            "NetCDF-3 by URL": (lambda: read_netcdf_file(root_url, 0, "#mode=bytes"), "error", "0"),
             "SIGTERM": (lambda: terminate_reader(path), -signal.SIGTERM, 0),
             "whole URL": (lambda: fetch_file(url), "aborted", 200),
             "lost range": (lambda: fetch_range(url, 60 * MIB, 61 * MIB), 503, "correct"),
