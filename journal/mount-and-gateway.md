@@ -36,7 +36,9 @@ The client reports a loss after about 22 s, so two waits in a row miss the 30 s.
 - The first version applied that only to read-ahead. The fault script showed that a read of the last available bytes took 22 s, since its
   fetch was rounded to 16 KiB. Now the rule covers every fetch that has other bytes.
 - Without a leader, netCDF4-python needed 40 to 45 s: HDF5 probes for its signature at each power of two, ignores the error, and the
-  read of the data waits again. After one such wait, reads of that file only try the holders. One remembered file was not enough.
+  read of the data waits again. With a leader it once took 33 s: while another process waits for the same cells, the leader takes it for
+  a relay, and the client does not apply its remembered loss. For 8 s after a failure, reads of that file now fail once their holders have, and no
+  relay has delivered for 2 s, and there is no read-ahead. One remembered file was not enough.
 - The kernel repeats a failed page read, so a failure is remembered for 1 s.
 
 ## Other decisions

@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::access_pattern::{MAX_LEAD_BYTES, Prediction};
 use crate::block_cache::{BlockCache, FileKey};
 use crate::{Error, Version};
-use transfer::{PieceSize, StreamBudget};
+use transfer::{PieceSize, RecentFailure, StreamBudget};
 
 /// Fetches are rounded to this size, which is the unit in which a holder reads and hashes.
 const ALIGNMENT_BYTES: u64 = 16 << 10;
@@ -49,8 +49,8 @@ pub(crate) struct Fetcher {
     streams: StreamBudget,
     piece_size: PieceSize,
     files: Mutex<FxHashMap<FileKey, Weak<SharedFile>>>,
-    /// When a read of each file last failed without a leader. That outlives the open file.
-    leaderless_failures: Mutex<FxHashMap<FileKey, Instant>>,
+    /// They outlive the open files.
+    recent_failures: Mutex<FxHashMap<FileKey, RecentFailure>>,
 }
 
 impl Fetcher {
@@ -62,7 +62,7 @@ impl Fetcher {
             streams: StreamBudget::new(memory_bytes / 2),
             piece_size: PieceSize::default(),
             files: Mutex::default(),
-            leaderless_failures: Mutex::default(),
+            recent_failures: Mutex::default(),
         }
     }
 
@@ -210,7 +210,7 @@ impl SharedFile {
             return Ok(wait);
         }
 
-        let (mut excluded, mut is_aligned) = (RangeSet::new(), true);
+        let (mut excluded, mut is_aligned) = (RangeSet::new(), self.get_recent_failure().is_none());
         (state.failures).retain(|failure| now < failure.failed_at + FAILURE_LIFETIME);
         for failure in &state.failures {
             if failure.lost.intersects(missing) || failure.fetched.subtract(missing).is_empty() {
@@ -258,6 +258,7 @@ impl SharedFile {
         let has_failed = |time: Instant| time.elapsed() < READ_AHEAD_BACKOFF;
         if let Some(Range { start, .. }) = missing.bounds()
             && !state.read_ahead_failed_at.is_some_and(has_failed)
+            && self.get_recent_failure().is_none()
         {
             // The bytes that follow those in flight probably belong to the same fetch.
             let end = in_flight.find_next(start).unwrap_or(u64::MAX);

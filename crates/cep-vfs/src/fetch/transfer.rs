@@ -11,7 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::SharedFile;
+use super::{FAILURE_LIFETIME, SharedFile};
 
 /// A read-ahead of this size becomes a scheduled request, so that readers relay it to each other.
 const MIN_STREAM_BYTES: u64 = 8 << 20;
@@ -29,10 +29,20 @@ const MAX_UNREAD_BYTES: u64 = 8 << 20;
 /// lack memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// For this long after a read has waited for a leader in vain, other reads of its file do not.
-const LEADERLESS_FAILURE_LIFETIME: Duration = Duration::from_secs(8);
+/// For this long after a read has failed, others of its file fail as soon as their holders have, and
+/// no relay has sent this process a byte for [`RELAY_TIMEOUT`].
+const RECENT_FAILURE_AGE: Duration = Duration::from_secs(8);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a complete stream keeps relaying its window.
 const RELAY_DURATION: Duration = Duration::from_secs(2);
+
+/// The last failed read of a file.
+#[derive(Clone, Copy)]
+pub(super) struct RecentFailure {
+    failed_at: Instant,
+    /// Whether it has followed another.
+    is_repeated: bool,
+}
 
 /// The memory for the windows of streams, in MiB.
 pub(super) struct StreamBudget(Arc<Semaphore>);
@@ -87,35 +97,73 @@ impl PieceSize {
 }
 
 impl SharedFile {
-    /// Fetches `ranges` for a waiting read. If a read of this file has just waited for a leader in
-    /// vain, only the holders are tried, so that a program's consecutive reads do not each wait.
+    /// Fetches `ranges` for a waiting read.
     pub(super) async fn transfer_demand(
         &self,
         id: u64,
         ranges: &RangeSet,
     ) -> Result<(), ClientError> {
-        let (client, failures) = (&self.fetcher.client, &self.fetcher.leaderless_failures);
-        let lacks_leader = || !client.get_scheduler().is_connected();
-        let is_recent = |time: &Instant| time.elapsed() < LEADERLESS_FAILURE_LIFETIME;
-        let has_waited = lacks_leader() && failures.lock().get(&self.key).is_some_and(is_recent);
-        let result = match has_waited {
-            true => {
-                let read = Read::patterns(&self.path, convert_to_patterns(ranges)?);
-                let packed = client.try_read(self.version.name(), read).await?;
-                packed
-                    .map(|packed| self.store_bytes(id, ranges, packed))
-                    .ok_or_else(|| {
-                        Error::retry("its holders do not answer, and there is no leader").into()
-                    })
-            }
-            false => self.transfer_piece(id, ranges).await,
+        let previous = self.get_recent_failure();
+        let result = match previous {
+            Some(previous) => self.transfer_after_failure(id, ranges, previous).await,
+            None => self.transfer_piece(id, ranges).await,
         };
-        if result.is_err() && lacks_leader() {
-            let mut failures = failures.lock();
-            failures.retain(|_, time| is_recent(time));
-            failures.insert(self.key, Instant::now());
+        if result.is_err() {
+            let mut failures = self.fetcher.recent_failures.lock();
+            failures.retain(|_, failure| failure.failed_at.elapsed() < RECENT_FAILURE_AGE);
+            let (failed_at, is_repeated) = (Instant::now(), previous.is_some());
+            failures.insert(
+                self.key,
+                RecentFailure {
+                    failed_at,
+                    is_repeated,
+                },
+            );
         }
         result
+    }
+
+    pub(super) fn get_recent_failure(&self) -> Option<RecentFailure> {
+        let failure = self.fetcher.recent_failures.lock().get(&self.key).copied();
+        failure.filter(|failure| failure.failed_at.elapsed() < RECENT_FAILURE_AGE)
+    }
+
+    /// Like [`Self::transfer_piece`], but does not wait for the report of a loss. HDF5 and the NetCDF
+    /// library ignore some errors, and their next read must not take as long again.
+    async fn transfer_after_failure(
+        &self,
+        id: u64,
+        ranges: &RangeSet,
+        previous: RecentFailure,
+    ) -> Result<(), ClientError> {
+        let (client, patterns) = (&self.fetcher.client, convert_to_patterns(ranges)?);
+        if let Some(packed) = client
+            .try_read(self.version.name(), Read::patterns(&self.path, patterns))
+            .await?
+        {
+            self.store_bytes(id, ranges, packed);
+            return Ok(());
+        }
+        // The previous read may have just waited for relays.
+        let awaits_relays =
+            !previous.is_repeated || previous.failed_at.elapsed() >= FAILURE_LIFETIME;
+        let wait_for_silence = async {
+            let (mut previous_bytes, mut received_at) = (0, Instant::now());
+            while awaits_relays
+                && client.get_scheduler().is_connected()
+                && received_at.elapsed() < RELAY_TIMEOUT
+            {
+                let received_bytes = client.get_statistics().scheduled_bytes;
+                if received_bytes != previous_bytes {
+                    (previous_bytes, received_at) = (received_bytes, Instant::now());
+                }
+                sleep(RELAY_TIMEOUT / 10).await;
+            }
+        };
+        tokio::select! {
+            result = self.transfer_piece(id, ranges) => result,
+            () = wait_for_silence => Err(Error::retry("an earlier read has failed, and no source answers this one").into()),
+        }
     }
 
     /// Fetches `ranges` with one read, which needs no scheduler if their holders answer.
