@@ -47,17 +47,15 @@ pub(super) struct Watcher {
     step_count: u64,
 }
 
-/// One inotify instance. It is replaced when any of its watches may be outdated.
+/// One inotify instance. It is replaced when events are lost, or a watched directory moves.
 struct Watches {
     shared: Arc<SharedWatches>,
     /// Each version with its copies in the order of their paths' bytes.
     versions: BTreeMap<VersionId, (Arc<HeldVersion>, Vec<Arc<HeldSegment>>)>,
     /// The directories that the next steps start to watch.
     queued_directories: BTreeSet<PathBuf>,
-    /// The number of the copies of `versions` in each directory.
-    copy_counts: BTreeMap<PathBuf, usize>,
-    /// The removed watches whose last events have yet to be read.
-    removed_ids: BTreeSet<i32>,
+    /// The number of the copies of each of `versions` in each directory.
+    copy_counts: BTreeMap<(PathBuf, VersionId), usize>,
 }
 
 /// What the jobs that add watches use.
@@ -156,58 +154,98 @@ impl Watches {
             versions: BTreeMap::new(),
             queued_directories: BTreeSet::new(),
             copy_counts: BTreeMap::new(),
-            removed_ids: BTreeSet::new(),
         })
     }
 
     /// Forgets the versions that are not among the sorted `ids`, and the watches that only they need.
     fn retain_versions(&mut self, ids: &[VersionId]) {
         let removed = (self.versions).extract_if(.., |id, _| ids.binary_search(id).is_err());
-        for (_, (_, copies)) in Vec::from_iter(removed) {
-            self.release_directories(&copies);
+        for (id, (_, copies)) in Vec::from_iter(removed) {
+            self.release_directories(id, &copies);
         }
     }
 
     /// Subtracts `copies` from the counts, and stops watching the directories that lead to no copy.
-    fn release_directories(&mut self, copies: &[Arc<HeldSegment>]) {
+    fn release_directories(&mut self, version: VersionId, copies: &[Arc<HeldSegment>]) {
         for (directory, count) in iter_directories(copies) {
-            let remaining = self.copy_counts.entry(directory.into()).or_default();
+            let key = (directory.to_owned(), version);
+            let remaining = self.copy_counts.entry(key.clone()).or_default();
             *remaining -= count;
             if *remaining > 0 {
                 continue;
             }
-            self.copy_counts.remove(directory);
-            self.shared.unwatched.lock().remove(directory);
-            let is_unused = |ancestor: &&Path| {
-                let mut later = self.copy_counts.range(ancestor.to_path_buf()..);
-                (later.next()).is_none_or(|(path, _)| !path.starts_with(ancestor))
-            };
-            for path in directory.ancestors().take_while(is_unused) {
-                self.removed_ids.extend(self.shared.remove_watch(path));
+            self.copy_counts.remove(&key);
+            if self.iter_versions_in(directory).next().is_none() {
+                self.shared.unwatched.lock().remove(directory);
+            }
+            for path in directory.ancestors() {
+                if self.iter_directories_within(path).next().is_some() {
+                    break;
+                }
+                self.shared.remove_watch(path);
+            }
+        }
+    }
+
+    /// Iterates over the directories with copies at or below `path`, once for each of their versions.
+    fn iter_directories_within(&self, path: &Path) -> impl Iterator<Item = &(PathBuf, VersionId)> {
+        let later = self.copy_counts.range((path.to_owned(), VersionId(0))..);
+        later
+            .map(|(key, _)| key)
+            .take_while(move |key| key.0.starts_with(path))
+    }
+
+    /// Iterates over the versions that have copies directly in `directory`.
+    fn iter_versions_in(&self, directory: &Path) -> impl Iterator<Item = VersionId> {
+        let keys = self.iter_directories_within(directory);
+        keys.map_while(move |(path, version)| (path == directory).then_some(*version))
+    }
+
+    /// Returns the segments whose file is at `path` or below it.
+    fn list_segments_within(&self, path: &Path) -> Vec<SegmentKey> {
+        let siblings = path
+            .parent()
+            .into_iter()
+            .flat_map(|parent| self.iter_versions_in(parent));
+        let descendants = self.iter_directories_within(path).map(|key| key.1);
+        let versions = BTreeSet::from_iter(siblings.chain(descendants)).into_iter();
+        let list_keys =
+            |id| find_copies_within(&self.versions[&id].1, path).map(move |key| (id, key));
+        versions.flat_map(list_keys).collect()
+    }
+
+    /// Forgets the watch `id`, which the kernel has removed with its directory, and awaits a new directory.
+    fn handle_deletion(&mut self, id: i32) {
+        let directories = self.shared.paths.lock().remove(&id);
+        for directory in directories.into_iter().flatten() {
+            let mut ids = self.shared.ids.lock();
+            if ids.get(&directory) == Some(&id) {
+                ids.remove(&directory);
+            }
+            drop(ids);
+            if self.iter_versions_in(&directory).next().is_some() {
+                let segments = self.list_segments_within(&directory);
+                self.queued_directories.insert(directory.clone());
+                self.shared.unwatched.lock().insert(directory, segments);
             }
         }
     }
 
     /// Adds the segments that the queued events concern to `changed`. Returns false if events were
-    /// lost, or if a watched directory is no longer at its path.
+    /// lost, or if a watched directory has moved.
     fn read_events(&mut self, changed: &mut BTreeSet<SegmentKey>) -> bool {
         let mut buffer = [MaybeUninit::uninit(); 4096];
-        let mut reader = inotify::Reader::new(&self.shared.inotify, &mut buffer);
+        let shared = self.shared.clone();
+        let mut reader = inotify::Reader::new(&shared.inotify, &mut buffer);
         let (mut paths, mut is_current) = (BTreeSet::new(), true);
         // The limit ends the loop while a program writes faster than it reads.
         for _ in 0..MAX_SEGMENTS_PER_STEP {
             let Ok(event) = reader.next() else {
                 break;
             };
-            if self.removed_ids.contains(&event.wd()) {
-                if event.events().contains(ReadFlags::IGNORED) {
-                    self.removed_ids.remove(&event.wd());
-                }
-                continue;
-            }
             is_current &= !event
                 .events()
-                .intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::IGNORED | ReadFlags::MOVE_SELF);
+                .intersects(ReadFlags::QUEUE_OVERFLOW | ReadFlags::MOVE_SELF);
             let name = event
                 .file_name()
                 .map(|name| OsStr::from_bytes(name.to_bytes()));
@@ -221,11 +259,12 @@ impl Watches {
             {
                 paths.insert(name.map_or_else(|| directory.clone(), |name| directory.join(name)));
             }
+            if event.events().contains(ReadFlags::IGNORED) {
+                self.handle_deletion(event.wd());
+            }
         }
         for path in paths {
-            for (&version, (_, copies)) in &self.versions {
-                changed.extend(find_copies_within(copies, &path).map(|key| (version, key)));
-            }
+            changed.extend(self.list_segments_within(&path));
         }
         is_current
     }
@@ -254,10 +293,10 @@ impl Watches {
         copies.sort_by(|left, right| get_path_bytes(left).cmp(get_path_bytes(right)));
         drop(unwatched);
         for (directory, count) in iter_directories(&copies) {
-            *self.copy_counts.entry(directory.into()).or_default() += count;
+            *self.copy_counts.entry((directory.into(), id)).or_default() += count;
         }
         if let Some((_, previous_copies)) = self.versions.insert(id, (held, copies)) {
-            self.release_directories(&previous_copies);
+            self.release_directories(id, &previous_copies);
         }
     }
 
@@ -308,18 +347,19 @@ impl SharedWatches {
         watch.map(record_path).is_ok()
     }
 
-    /// Returns the ID of the watch of `directory`, if that has ended because it has no other path.
-    fn remove_watch(&self, directory: &Path) -> Option<i32> {
-        let id = self.ids.lock().remove(directory)?;
+    /// Stops watching `directory`. Its watch ends unless it has another path.
+    fn remove_watch(&self, directory: &Path) {
+        let id = self.ids.lock().remove(directory);
         let mut paths = self.paths.lock();
-        let aliases = paths.get_mut(&id)?;
-        aliases.remove(directory);
-        aliases.is_empty().then(|| {
+        if let Some(id) = id
+            && let Some(aliases) = paths.get_mut(&id)
+            && aliases.remove(directory)
+            && aliases.is_empty()
+        {
             paths.remove(&id);
-            // The kernel has removed the watch of a deleted directory.
+            // The kernel may have removed it with its directory.
             let _ = inotify::remove_watch(&self.inotify, id);
-            id
-        })
+        }
     }
 }
 

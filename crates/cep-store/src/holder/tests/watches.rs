@@ -113,19 +113,43 @@ fn find_watch(directory: &Path) -> Option<String> {
 
 #[test]
 fn removal_of_a_version_and_its_directory_keeps_the_other_watches() {
-    let (mut fixture, mut monitor, directory) = watch_files();
-    let (other, other_directory) = (VersionId(1), directory.with_file_name("other"));
-    bind_files(&mut fixture, other, &other_directory);
-    monitor.run_step();
-    let watch = find_watch(&other_directory).unwrap();
+    for is_deleted_first in [false, true] {
+        let (mut fixture, mut monitor, directory) = watch_files();
+        let (other, other_directory) = (VersionId(1), directory.with_file_name("other"));
+        bind_files(&mut fixture, other, &other_directory);
+        monitor.run_step();
+        let watch = find_watch(&other_directory).unwrap();
 
-    fixture.writer.remove_version(VERSION).unwrap();
-    monitor.run_step();
-    assert_eq!(find_watch(&directory), None);
+        if is_deleted_first {
+            fs::remove_dir_all(&directory).unwrap();
+            monitor.run_step();
+        }
+        fixture.writer.remove_version(VERSION).unwrap();
+        monitor.run_step();
+        if !is_deleted_first {
+            assert_eq!(find_watch(&directory), None);
+            fs::remove_dir_all(&directory).unwrap();
+        }
+        monitor.run_step();
+
+        // A new inotify instance would give the directory a lower watch descriptor.
+        assert_eq!(find_watch(&other_directory), Some(watch));
+        assert!(find_watch(directory.parent().unwrap()).is_some());
+    }
+}
+
+#[test]
+fn deleted_directory_is_found_and_its_successor_is_watched() {
+    let (fixture, mut monitor, directory) = watch_files();
     fs::remove_dir_all(&directory).unwrap();
     monitor.run_step();
+    assert_eq!(
+        list_segments(&fixture, Absence::NotHeld),
+        (0..FILE_COUNT).into()
+    );
 
-    // A new inotify instance would give the directory a lower watch descriptor.
-    assert_eq!(find_watch(&other_directory), Some(watch));
-    assert!(find_watch(directory.parent().unwrap()).is_some());
+    fs::create_dir(&directory).unwrap();
+    (0..24).for_each(|_| monitor.run_step());
+
+    assert!(find_watch(&directory).is_some());
 }
