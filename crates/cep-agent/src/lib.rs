@@ -33,7 +33,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use cache::Cache;
-pub use cache::MIN_CACHE_BYTES;
+pub use cache::{DiskOptions, MIN_CACHE_BYTES};
 pub use cep_session::agent::AgentAddress;
 use credentials::Credentials;
 pub use memory_limit::select_cache_memory;
@@ -48,6 +48,8 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct AgentOptions {
     /// The size of the cache in memory.
     pub memory_bytes: u64,
+    /// Where it keeps what memory has evicted.
+    pub disk: Option<DiskOptions>,
     /// The agent ends once it has had no task, and has relayed nothing, for this long.
     pub idle_timeout: Option<Duration>,
     /// Whether it accepts the tasks of other users.
@@ -57,7 +59,7 @@ pub struct AgentOptions {
 
 /// What all tasks share, whatever their credentials are.
 struct Host {
-    cache: Cache,
+    cache: Arc<Cache>,
     subscriptions: Subscriptions,
     fetches: Fetches,
     /// The range server and its address, once a leader has been found. Without relaying, it is none.
@@ -78,9 +80,19 @@ pub async fn run(
 ) -> Result<(), Error> {
     let executor =
         Executor::get_shared().map_err(|error| Error::failed("start the data threads", error))?;
+    let directory = options.disk.as_ref().map(|disk| disk.directory.clone());
+    let cache = Cache::new(options.memory_bytes, options.disk).map_err(|error| {
+        Error::failed(
+            format_args!(
+                "use the cache directory {:?}",
+                directory.unwrap_or_default()
+            ),
+            error,
+        )
+    })?;
     let host = Arc::new(Host {
+        cache,
         data_runtime: executor.handle().clone(),
-        cache: Cache::new(options.memory_bytes),
         subscriptions: Subscriptions::default(),
         fetches: Fetches::default(),
         relay: Default::default(),

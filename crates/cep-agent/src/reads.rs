@@ -11,6 +11,7 @@ use cep_peer::internal::agent_protocol::{ReadReply, ReadRequest};
 use cep_peer::internal::{FetchCounts, Refusal, create_direct_fetch};
 use cep_proof::{Anchors, Tree, TreeSource, get_leaves};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
+use cep_session::run_blocking;
 use cep_store::cache::BlockList;
 use cep_transport::Error;
 use futures_util::future::{BoxFuture, Shared, join_all};
@@ -104,20 +105,27 @@ async fn collect_blocks(
 ) -> Result<Vec<Arc<Block>>, Refusal> {
     let (host, key) = (&credential.host, (request.version, request.segment.id));
     let find_missing = |blocks: &[Arc<Block>]| {
-        request.leaves.subtract(
-            &blocks
-                .iter()
-                .flat_map(|block| &block.content.leaves)
-                .collect(),
-        )
+        request
+            .leaves
+            .subtract(&blocks.iter().flat_map(|block| block.leaves()).collect())
     };
     let (mut blocks, mut fetches, mut has_own_fetch);
+    blocks = (host.cache).find_blocks(request.version, &request.segment, &request.leaves);
+    if blocks.iter().any(|block| block.get_content().is_none()) {
+        let (cache, request) = (host.cache.clone(), request.clone());
+        blocks = run_blocking(move || {
+            cache.load_blocks(request.version, &request.segment, &request.leaves)
+        })
+        .await;
+    }
+    if find_missing(&blocks).is_empty() {
+        return Ok(blocks);
+    }
     {
         // A fetch leaves this table only after its block is in the cache.
         let mut running = host.fetches.0.lock();
-        blocks = host
-            .cache
-            .find_blocks(request.version, &request.segment, &request.leaves);
+        blocks.extend((host.cache).find_blocks(request.version, &request.segment, &request.leaves));
+        blocks.retain(|block| block.get_content().is_some());
         let mut missing = find_missing(&blocks);
         if missing.is_empty() {
             return Ok(blocks);

@@ -124,7 +124,7 @@ impl CacheStore {
             index.set_file_length(chunk, length, modified_at);
         }
         let (available_bytes, _) = measure_disk(&directory).context("access", &directory)?;
-        let default_bytes = ((available_bytes + index.used_bytes) / 10).min(MAX_DEFAULT_BYTES);
+        let default_bytes = select_default_capacity(available_bytes + index.used_bytes);
         let store = Self {
             location,
             capacity_bytes: capacity_bytes.unwrap_or(default_bytes),
@@ -283,8 +283,7 @@ impl CacheStore {
             measure_disk(&self.location.directory)
         });
         let mut index = self.index.lock();
-        index.disk_limit_bytes = disk.map_or(0, |(available_bytes, total_bytes)| {
-            let reserved_bytes = (total_bytes / 20).min(MAX_RESERVED_BYTES);
+        index.disk_limit_bytes = disk.map_or(0, |(available_bytes, reserved_bytes)| {
             (index.used_bytes + available_bytes).saturating_sub(reserved_bytes)
         });
     }
@@ -349,10 +348,16 @@ fn format_path(chunk: &Chunk) -> String {
     )
 }
 
-/// Returns the available and the total bytes of the file system of `path`.
-fn measure_disk(path: &Path) -> io::Result<(u64, u64)> {
+/// Returns the available bytes of the file system of `path`, and how many of them a cache leaves free.
+pub fn measure_disk(path: &Path) -> io::Result<(u64, u64)> {
     let disk = rustix::fs::statvfs(path)?;
-    Ok((disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize))
+    let reserved_bytes = (disk.f_blocks * disk.f_frsize / 20).min(MAX_RESERVED_BYTES);
+    Ok((disk.f_bavail * disk.f_frsize, reserved_bytes))
+}
+
+/// Returns the capacity of a cache whose size is not set.
+pub fn select_default_capacity(available_bytes: u64) -> u64 {
+    (available_bytes / 10).min(MAX_DEFAULT_BYTES)
 }
 
 /// Appends `bytes` to the file at `path`, or replaces it if `length`, its known length, is 0.

@@ -1,66 +1,39 @@
-//! The verified blocks of a host, in a bounded amount of memory.
+//! The verified blocks of a host, in a bounded amount of memory and disk space.
 //!
 //! A block never changes. It is found only with the root and the extent against which it was verified,
 //! so a task that names false ones affects no other. Nothing keeps a block in the cache: a task that
 //! is too slow for it has it pulled again.
 
+mod block;
+mod disk;
 mod slabs;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
-use cep_layout::{Extent, Hash, RangeSet, SegmentId, SegmentRecord, VersionId};
+use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
 use cep_messages::cache::{CHUNK_LEAF_COUNT, iter_chunk_indexes};
-use cep_messages::pull::BlockRequest;
-use cep_proof::{Anchors, ProofError};
-use cep_store::cache::{CachedBlock, encode_block};
+use cep_proof::ProofError;
+use cep_store::cache::CachedBlock;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use block::Storage;
+pub(crate) use block::{Block, collect_contents};
+use disk::Disk;
+pub use disk::DiskOptions;
 pub(crate) use slabs::SlabPin;
 use slabs::{SLAB_BYTES, Slabs};
 
-/// The smallest cache.
+/// The smallest cache in memory.
 pub const MIN_CACHE_BYTES: u64 = 4 * SLAB_BYTES as u64;
-
-pub(crate) struct Block {
-    /// Unique in this process.
-    pub id: u64,
-    pub version: VersionId,
-    pub segment: SegmentId,
-    root: Hash,
-    extent: Extent,
-    /// The bounds of its leaves.
-    pub bounds: Range<u64>,
-    pub content: Arc<CachedBlock>,
-    slab: Weak<u64>,
-}
-
-impl Block {
-    pub fn belongs_to(&self, record: &SegmentRecord) -> bool {
-        self.root == record.root && self.extent == record.extent
-    }
-
-    /// Returns its data with a proof up to the root.
-    pub fn encode_payload(&self, record: &SegmentRecord) -> Vec<u8> {
-        let request = BlockRequest {
-            segment: self.segment,
-            leaves: self.content.leaves.clone(),
-            anchors: Anchors::root(),
-        };
-        encode_block(record, &request, std::slice::from_ref(&self.content)).1
-    }
-
-    /// Returns none once the block has been evicted.
-    pub fn pin_slab(&self) -> Option<SlabPin> {
-        self.slab.upgrade()
-    }
-}
 
 /// Learns of the changes of one version in their order. Its methods run under the lock of the cache.
 pub(crate) trait Observer: Send + Sync {
-    /// `origin` is that of [`Cache::insert_block`].
+    /// `origin` is that of [`Cache::insert_block`]. A block in a file is announced again whenever
+    /// its copy in memory is evicted.
     fn handle_insertion(&self, block: &Arc<Block>, origin: Option<u64>);
 
     fn handle_eviction(&self, _block: &Block) {}
@@ -69,6 +42,7 @@ pub(crate) trait Observer: Send + Sync {
 pub(crate) struct Cache {
     capacity_bytes: u64,
     state: Mutex<State>,
+    disk: Option<Arc<Disk>>,
 }
 
 struct State {
@@ -80,21 +54,34 @@ struct State {
 }
 
 impl Cache {
-    pub fn new(capacity_bytes: u64) -> Self {
+    /// Returns a cache with `capacity_bytes` of memory. With a `disk`, it must be called within a runtime.
+    pub fn new(capacity_bytes: u64, disk: Option<DiskOptions>) -> io::Result<Arc<Self>> {
         let state = State {
             slabs: Slabs::new(capacity_bytes),
             chunks: BTreeMap::new(),
             observers: FxHashMap::default(),
             block_count: 0,
         };
-        Self {
+        let (disk, evicted) = disk.map(Disk::open).transpose()?.unzip();
+        let cache = Arc::new(Self {
             capacity_bytes,
             state: Mutex::new(state),
+            disk: disk.map(Arc::new),
+        });
+        if let Some(evicted) = evicted {
+            let (thread, cache) = (std::thread::Builder::new(), Arc::downgrade(&cache));
+            (thread.name("cep-cache".to_owned()))
+                .spawn(move || Self::write_blocks(&cache, &evicted))?;
         }
+        Ok(cache)
     }
 
     pub fn capacity_bytes(&self) -> u64 {
         self.capacity_bytes
+    }
+
+    pub fn has_disk(&self) -> bool {
+        self.disk.is_some()
     }
 
     /// Tells `observer` of each later change of `version`, until it is dropped.
@@ -117,42 +104,41 @@ impl Cache {
         payload: &[u8],
         origin: Option<u64>,
     ) -> Result<Arc<Block>, ProofError> {
+        self.insert_copy(version, record, leaves, payload, origin, Weak::new())
+    }
+
+    /// Like [`Self::insert_block`], for the payload of `source`, which is in a file.
+    fn insert_copy(
+        &self,
+        version: VersionId,
+        record: &SegmentRecord,
+        leaves: &RangeSet,
+        payload: &[u8],
+        origin: Option<u64>,
+        source: Weak<Block>,
+    ) -> Result<Arc<Block>, ProofError> {
         let mut pin = SlabPin::default();
         let content = CachedBlock::verify_into(record, leaves, payload, |data| {
             let mut buffer;
             (buffer, pin) = {
                 let mut state = self.state.lock();
                 state.slabs.make_room(data.len());
-                state.forget_evicted();
+                state.forget_evicted(self.disk.as_deref());
                 state.slabs.allocate(data.len())
             };
             buffer.extend_from_slice(data);
             buffer.freeze()
         })?;
-        let mut state = self.state.lock();
-        state.block_count += 1;
-        let block = Arc::new(Block {
-            id: state.block_count,
-            version,
-            segment: record.id,
-            root: record.root,
-            extent: record.extent.clone(),
-            bounds: leaves.bounds().unwrap_or_default(),
+        let (mut state, slab) = (self.state.lock(), Arc::downgrade(&pin));
+        let overhead_bytes = content.count_bytes() - content.count_data_bytes();
+        let storage = Storage::Memory {
             content,
-            slab: Arc::downgrade(&pin),
-        });
-        for index in iter_chunk_indexes(leaves) {
-            state
-                .chunks
-                .entry((version, record.id, index))
-                .or_default()
-                .push(block.clone());
-        }
-        state.notify_observers(version, |observer| {
-            observer.handle_insertion(&block, origin)
-        });
-        state.slabs.add_block(&pin, block.clone());
-        state.forget_evicted();
+            slab,
+            source,
+        };
+        let block = state.add_block(version, record, storage, origin);
+        state.slabs.add_block(&pin, block.clone(), overhead_bytes);
+        state.forget_evicted(self.disk.as_deref());
         Ok(block)
     }
 
@@ -174,13 +160,30 @@ impl Cache {
             .range(first..=last)
             .flat_map(|(_, blocks)| blocks);
         let blocks =
-            blocks.filter(|block| leaves.overlaps(&block.bounds) && block.belongs_to(record));
+            blocks.filter(|block| leaves.overlaps(&block.get_bounds()) && block.belongs_to(record));
         let mut blocks = Vec::from_iter(blocks.cloned());
         blocks.sort_unstable_by_key(|block| block.id);
         blocks.dedup_by_key(|block| block.id);
         blocks
             .iter()
             .for_each(|block| state.slabs.record_use(block));
+        blocks
+    }
+
+    /// Like [`Self::find_blocks`], and replaces those in files by their copies in memory. Blocks on the disk.
+    pub fn load_blocks(
+        &self,
+        version: VersionId,
+        record: &SegmentRecord,
+        leaves: &RangeSet,
+    ) -> Vec<Arc<Block>> {
+        let blocks = self.find_blocks(version, record, leaves);
+        let needed = blocks
+            .iter()
+            .filter(|block| block.get_content().is_some() || block.leaves().intersects(leaves));
+        let mut blocks = Vec::from_iter(needed.filter_map(|block| self.load_block(block)));
+        blocks.sort_unstable_by_key(|block| block.id);
+        blocks.dedup_by_key(|block| block.id);
         blocks
     }
 
@@ -205,8 +208,16 @@ impl Cache {
 
     pub fn remove_blocks(&self, predicate: impl Fn(&Arc<Block>) -> bool) {
         let mut state = self.state.lock();
+        let (stored, _files) = (self
+            .disk
+            .as_ref()
+            .map(|disk| disk.remove_blocks(&predicate)))
+        .unwrap_or_default();
+        stored.iter().for_each(|block| state.forget_block(block));
         state.slabs.evict_blocks(predicate);
-        state.forget_evicted();
+        state.forget_evicted(None);
+        // Closing the files can take a while.
+        drop(state);
     }
 }
 
@@ -218,22 +229,65 @@ impl State {
             .for_each(|observer| notify(&*observer));
     }
 
-    fn forget_evicted(&mut self) {
-        for block in std::mem::take(&mut self.slabs.evicted) {
-            for index in iter_chunk_indexes(&block.content.leaves) {
-                let key = (block.version, block.segment, index);
-                let blocks = self.chunks.entry(key).or_default();
-                blocks.retain(|other| other.id != block.id);
-                if blocks.is_empty() {
-                    self.chunks.remove(&key);
-                }
+    /// Indexes and announces a new block.
+    fn add_block(
+        &mut self,
+        version: VersionId,
+        record: &SegmentRecord,
+        storage: Storage,
+        origin: Option<u64>,
+    ) -> Arc<Block> {
+        self.block_count += 1;
+        let record = SegmentRecord {
+            extent: record.extent.clone(),
+            holders: Vec::new(),
+            ..*record
+        };
+        let block = Arc::new(Block {
+            id: self.block_count,
+            version,
+            record,
+            storage,
+            is_cached: AtomicBool::new(true),
+        });
+        for index in iter_chunk_indexes(block.leaves()) {
+            self.chunks
+                .entry((version, block.record.id, index))
+                .or_default()
+                .push(block.clone());
+        }
+        self.notify_observers(version, |observer| {
+            observer.handle_insertion(&block, origin)
+        });
+        block
+    }
+
+    fn forget_block(&mut self, block: &Block) {
+        block.is_cached.store(false, Ordering::Relaxed);
+        for index in iter_chunk_indexes(block.leaves()) {
+            let key = (block.version, block.record.id, index);
+            let blocks = self.chunks.entry(key).or_default();
+            blocks.retain(|other| other.id != block.id);
+            if blocks.is_empty() {
+                self.chunks.remove(&key);
             }
-            self.notify_observers(block.version, |observer| observer.handle_eviction(&block));
+        }
+        self.notify_observers(block.version, |observer| observer.handle_eviction(block));
+    }
+
+    /// Forgets the blocks that have lost their slabs, except those that `disk` will write first.
+    fn forget_evicted(&mut self, disk: Option<&Disk>) {
+        for block in std::mem::take(&mut self.slabs.evicted) {
+            if let Storage::Memory { source, .. } = &block.storage
+                && let Some(source) = source.upgrade().filter(|source| source.is_cached())
+            {
+                self.notify_observers(block.version, |observer| {
+                    observer.handle_insertion(&source, None)
+                });
+            } else if disk.is_some_and(|disk| disk.offer_block(&block)) {
+                continue;
+            }
+            self.forget_block(&block);
         }
     }
-}
-
-/// Returns the contents of `blocks`.
-pub(crate) fn collect_contents(blocks: &[Arc<Block>]) -> Vec<Arc<CachedBlock>> {
-    blocks.iter().map(|block| block.content.clone()).collect()
 }

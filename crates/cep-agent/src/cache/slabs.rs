@@ -12,7 +12,7 @@ use super::Block;
 pub(super) const SLAB_BYTES: usize = 8 << 20;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The memory of a block besides its data and its hashes.
-const BLOCK_OVERHEAD_BYTES: u64 = 384;
+const BLOCK_OVERHEAD_BYTES: u64 = 512;
 
 /// While a clone exists, a task has yet to get a block of the slab, which is then evicted last.
 pub(crate) type SlabPin = Arc<u64>;
@@ -83,13 +83,13 @@ impl Slabs {
         (std::mem::replace(&mut slab.free, rest), slab.pin.clone())
     }
 
-    /// Adds `block` to the slab of `pin`, or to the evicted blocks if that is gone.
-    pub fn add_block(&mut self, pin: &SlabPin, block: Arc<Block>) {
+    /// Adds `block` to the slab of `pin`, or to the evicted blocks if that is gone. It has `overhead_bytes`
+    /// besides its data.
+    pub fn add_block(&mut self, pin: &SlabPin, block: Arc<Block>, overhead_bytes: u64) {
         let Some(slab) = self.slabs.get_mut(&**pin) else {
             return self.evicted.push(block);
         };
-        let content = &block.content;
-        let byte_count = content.count_bytes() - content.count_data_bytes() + BLOCK_OVERHEAD_BYTES;
+        let byte_count = overhead_bytes + BLOCK_OVERHEAD_BYTES;
         slab.blocks.push(block);
         slab.overhead_bytes += byte_count;
         self.used_bytes += byte_count;

@@ -199,8 +199,7 @@ impl GroupReceiver {
         );
         receiver.0.update(|worker, _| {
             worker.set_free_bytes(0);
-            (blocks.iter())
-                .for_each(|block| worker.handle_cached(block.segment, &block.content.leaves));
+            (blocks.iter()).for_each(|block| worker.handle_cached(block.record.id, block.leaves()));
         });
         let relay = host.relay.get().cloned().flatten();
         relay
@@ -281,9 +280,21 @@ impl GroupReceiver {
 
     /// Returns whether a block was evicted.
     fn apply_events(&self, events: &mut Vec<CacheEvent>) -> bool {
-        let has_eviction = events
-            .iter()
-            .any(|event| matches!(event, CacheEvent::Evicted(..)));
+        let (mut has_eviction, mut remaining) = (false, Vec::new());
+        let layout = &self.group.footprint.layout;
+        for event in events.iter() {
+            // Other blocks may have leaves within the same bounds. A later eviction has a later event.
+            if let CacheEvent::Evicted(segment, leaves) = event
+                && let Some(record) = layout.get_segment(*segment)
+            {
+                has_eviction = true;
+                remaining.extend((self.host.cache).find_blocks(
+                    layout.version().id,
+                    record,
+                    &leaves.clone().into(),
+                ));
+            }
+        }
         self.attachment.receiver.update(|worker, _| {
             for event in events.drain(..) {
                 match event {
@@ -291,6 +302,8 @@ impl GroupReceiver {
                     CacheEvent::Evicted(segment, leaves) => worker.handle_evicted(segment, &leaves),
                 }
             }
+            (remaining.iter())
+                .for_each(|block| worker.handle_cached(block.record.id, block.leaves()));
         });
         has_eviction
     }

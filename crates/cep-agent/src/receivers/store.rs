@@ -32,8 +32,8 @@ pub(super) struct CacheStore {
 impl CacheStore {
     /// Returns whether the receiver selects any leaf within the bounds of `block`.
     fn is_relevant(&self, block: &Block) -> bool {
-        (self.layout.get_segment(block.segment)).is_some_and(|record| block.belongs_to(record))
-            && self.has_selected_leaf(block.segment, &block.bounds)
+        (self.layout.get_segment(block.record.id)).is_some_and(|record| block.belongs_to(record))
+            && self.has_selected_leaf(block.record.id, &block.get_bounds())
     }
 
     fn has_selected_leaf(&self, segment: SegmentId, leaves: &Range<u64>) -> bool {
@@ -63,7 +63,7 @@ impl CacheStore {
                 record,
                 self.host
                     .cache
-                    .find_blocks(version, record, &request.leaves),
+                    .load_blocks(version, record, &request.leaves),
             )
         })
     }
@@ -73,15 +73,15 @@ impl Observer for CacheStore {
     fn handle_insertion(&self, block: &Arc<Block>, origin: Option<u64>) {
         if origin != Some(self.id) && self.is_relevant(block) {
             let _ = (self.events).send(CacheEvent::Inserted(
-                block.segment,
-                block.content.leaves.clone(),
+                block.record.id,
+                block.leaves().clone(),
             ));
         }
     }
 
     fn handle_eviction(&self, block: &Block) {
         if self.is_relevant(block) {
-            let _ = (self.events).send(CacheEvent::Evicted(block.segment, block.bounds.clone()));
+            let _ = (self.events).send(CacheEvent::Evicted(block.record.id, block.get_bounds()));
         }
     }
 }
@@ -116,8 +116,9 @@ impl BlockSource for CacheStore {
             return;
         };
         blocks.retain(|block| {
-            CachedBlock::verify(record, &block.content.leaves, &block.encode_payload(record))
-                .is_err()
+            (block.encode_payload()).is_some_and(|payload| {
+                CachedBlock::verify(record, block.leaves(), &payload).is_err()
+            })
         });
         if !blocks.is_empty() {
             tracing::warn!("{} blocks in memory are damaged", blocks.len());
@@ -133,7 +134,7 @@ impl BlockStore for CacheStore {
     }
 
     fn is_on_disk(&self) -> bool {
-        false
+        self.host.cache.has_disk()
     }
 
     /// The block that an anchor comes from could be evicted before the response arrives.

@@ -16,6 +16,7 @@ use cep_messages::share::JobName;
 use cep_peer::Holders;
 use cep_peer::internal::agent_protocol::{DemandChange, Status, StreamDemand, Subscribe};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
+use cep_session::run_blocking;
 use cep_transport::{Error, RateLimiter};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -27,7 +28,7 @@ use crate::Host;
 use crate::cache::{Block, Observer};
 use crate::credentials::Credential;
 use crate::receivers::Group;
-use queue::{Piece, Queue};
+use queue::{Batch, Queue};
 pub(crate) use sender::send_blocks;
 
 /// The backlogs of all tasks together get this fraction of the cache. Pulls in flight may add as much.
@@ -254,14 +255,14 @@ impl Subscription {
     }
 
     /// Takes the leaves of the next frame, and returns whether more can be sent.
-    fn take_pieces(&self, leaf_limit: u64) -> (Vec<Piece>, bool) {
+    fn take_batch(&self, leaf_limit: u64) -> (Batch, bool) {
         let mut state = self.state.lock();
         let backlog_bytes = state.queue.backlog_bytes;
-        let pieces = state.queue.take_pieces(&self.positions, leaf_limit);
+        let batch = state.queue.take_batch(&self.positions, leaf_limit);
         self.update_saturation(&mut state);
         // The last leaves end its demand, and evicted ones renew it.
         if state.queue.backlog_bytes != backlog_bytes
-            && (pieces.is_empty() || state.queue.missing.is_empty())
+            && (batch.pieces.is_empty() || state.queue.missing.is_empty())
         {
             self.wake_group(&state);
         }
@@ -269,7 +270,19 @@ impl Subscription {
         if has_more {
             self.has_blocks.notify_one();
         }
-        (pieces, has_more)
+        (batch, has_more)
+    }
+
+    /// Queues the copy in memory of `block`, which is in a file. If that fails, `block` has left the
+    /// cache, and so is pulled again.
+    async fn load_block(self: &Arc<Self>, block: Arc<Block>) {
+        let subscription = self.clone();
+        run_blocking(move || {
+            if let Some(copy) = subscription.host.cache.load_block(&block) {
+                subscription.handle_insertion(&copy, None);
+            }
+        })
+        .await;
     }
 
     fn update_saturation(&self, state: &mut State) {

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use cep_core::worker::{PositionSet, Positions, clip_positions};
-use cep_layout::{LEAF_BYTES, RangeSet};
+use cep_layout::{LEAF_BYTES, RangeSet, SegmentId};
+use cep_store::cache::CachedBlock;
 
 use crate::cache::{Block, SlabPin};
 
@@ -18,8 +19,17 @@ struct Entry {
 
 /// Leaves of one block that are now the task's.
 pub(super) struct Piece {
-    pub block: Arc<Block>,
+    pub segment: SegmentId,
+    pub content: Arc<CachedBlock>,
     pub leaves: RangeSet,
+}
+
+/// What to do next for the task.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub pieces: Vec<Piece>,
+    /// The block that follows them, if that is in a file. Its copy in memory must be queued.
+    pub unloaded: Option<Arc<Block>>,
 }
 
 #[derive(Default)]
@@ -43,24 +53,24 @@ impl Queue {
         block: &Arc<Block>,
         pinned_bytes: u64,
     ) -> bool {
-        let segment = positions.get_segment(block.segment);
+        let segment = positions.get_segment(block.record.id);
         let Some(segment) = segment.filter(|segment| block.belongs_to(segment.record)) else {
             return false;
         };
-        let needed = clip_positions(&self.missing, segment.to_positions(&block.bounds));
+        let needed = clip_positions(&self.missing, segment.to_positions(&block.get_bounds()));
         let Some(first) = { needed }.find(|range| positions.has_selected_leaf(segment, range))
         else {
             return false;
         };
-        let bytes = block.bounds.start * LEAF_BYTES..block.bounds.end * LEAF_BYTES;
+        let bytes = block.get_bounds().start * LEAF_BYTES..block.get_bounds().end * LEAF_BYTES;
         let selected_bytes = positions
             .layout()
-            .count_selected_bytes(block.segment, bytes);
+            .count_selected_bytes(block.record.id, bytes);
         let entry = Entry {
             block: Arc::downgrade(block),
             byte_count: selected_bytes
                 .max(LEAF_BYTES)
-                .min(block.content.count_data_bytes()),
+                .min(block.leaves().count() * LEAF_BYTES),
             _pin: block
                 .pin_slab()
                 .filter(|_| self.backlog_bytes < pinned_bytes),
@@ -87,8 +97,8 @@ impl Queue {
     }
 
     /// Takes up to `leaf_limit` leaves, in ascending order of their positions.
-    pub fn take_pieces(&mut self, positions: &Positions, mut leaf_limit: u64) -> Vec<Piece> {
-        let mut pieces = Vec::new();
+    pub fn take_batch(&mut self, positions: &Positions, mut leaf_limit: u64) -> Batch {
+        let mut batch = Batch::default();
         while leaf_limit > 0
             && let Some(key) = self.find_admitted()
             && let Some(mut entry) = self.entries.remove(&key)
@@ -97,25 +107,30 @@ impl Queue {
             let block = entry.block.upgrade();
             let segment = block
                 .as_ref()
-                .and_then(|block| positions.get_segment(block.segment));
+                .and_then(|block| positions.get_segment(block.record.id));
             let Some((block, segment)) = block.zip(segment) else {
                 continue;
             };
-            let end = segment.to_positions(&block.bounds).end;
+            let end = segment.to_positions(&block.get_bounds()).end;
             let mut next = self
                 .deferred
                 .find_next(key.0)
                 .filter(|&position| position < end);
             let spans = clip_positions(&self.missing, key.0..next.unwrap_or(end));
             let selected = spans.flat_map(|span| {
-                (positions.layout()).get_selected_leaves(block.segment, segment.to_leaves(&span))
+                (positions.layout()).get_selected_leaves(block.record.id, segment.to_leaves(&span))
             });
-            let mut leaves = RangeSet::from_iter(selected).intersect(&block.content.leaves);
+            let mut leaves = RangeSet::from_iter(selected).intersect(block.leaves());
+            let content = block.get_content().filter(|_| !leaves.is_empty()).cloned();
+            if content.is_none() && !leaves.is_empty() {
+                batch.unloaded = Some(block);
+                break;
+            }
             if let Some(leaf) = find_leaf(&leaves, leaf_limit) {
                 next = Some(segment.to_positions(&(leaf..leaf)).start);
                 leaves.remove(leaf..u64::MAX);
             }
-            for range in positions.absorb_gaps(block.segment, &leaves) {
+            for range in positions.absorb_gaps(block.record.id, &leaves) {
                 self.missing.remove(range);
             }
             if let Some(next) = next {
@@ -123,9 +138,14 @@ impl Queue {
                 self.insert_entry((next, key.1), entry);
             }
             leaf_limit -= leaves.count();
-            pieces.extend((!leaves.is_empty()).then_some(Piece { block, leaves }));
+            let segment = block.record.id;
+            (batch.pieces).extend(content.map(|content| Piece {
+                segment,
+                content,
+                leaves,
+            }));
         }
-        pieces
+        batch
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::queue::Piece;
+use super::queue::{Batch, Piece};
 use super::{FULL_FRAME_BYTES, Subscription};
 use crate::Host;
 
@@ -50,7 +50,7 @@ pub(crate) async fn send_blocks(
 }
 
 impl Subscription {
-    async fn send_frames(&self, socket: &mut UnixStream) -> Result<(), Error> {
+    async fn send_frames(self: &Arc<Self>, socket: &mut UnixStream) -> Result<(), Error> {
         let limited_bytes = self
             .download_limit
             .map_or(u64::MAX, |rate| rate / LIMITED_FRAME_RATE);
@@ -59,9 +59,15 @@ impl Subscription {
             .max(1)
             .div_ceil(LEAF_BYTES);
         loop {
-            let (pieces, has_more) = self.take_pieces(leaf_limit);
+            let (Batch { pieces, unloaded }, mut has_more) = self.take_batch(leaf_limit);
+            if let Some(block) = unloaded {
+                self.load_block(block).await;
+                has_more = true;
+            }
             if pieces.is_empty() {
-                self.has_blocks.notified().await;
+                if !has_more {
+                    self.has_blocks.notified().await;
+                }
                 continue;
             }
             let parts = build_frame(self.positions.layout(), pieces);
@@ -89,18 +95,18 @@ impl Subscription {
 fn build_frame(layout: &RequestLayout, pieces: Vec<Piece>) -> Vec<Bytes> {
     let is_small = |piece: &Piece| piece.leaves.count() < MIN_SHARED_LEAF_COUNT;
     let is_joined = |left: &Piece, right: &Piece| {
-        left.block.segment == right.block.segment && is_small(left) && is_small(right)
+        left.segment == right.segment && is_small(left) && is_small(right)
     };
     let (mut headers, mut parts, mut buffer) = (Vec::new(), vec![Bytes::new()], Vec::new());
     for pieces in pieces.chunk_by(is_joined) {
-        let segment = pieces[0].block.segment;
+        let segment = pieces[0].segment;
         let tree = Tree::new(
             &layout
                 .get_segment(segment)
                 .expect("a piece is selected")
                 .extent,
         );
-        let contents = Vec::from_iter(pieces.iter().map(|piece| Arc::clone(&piece.block.content)));
+        let contents = Vec::from_iter(pieces.iter().map(|piece| piece.content.clone()));
         let leaves: RangeSet = pieces.iter().flat_map(|piece| &piece.leaves).collect();
         let (offsets, mut source) = (tree.get_offsets(&leaves), BlockList::new(&contents));
         match contents[0]

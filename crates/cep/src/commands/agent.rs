@@ -1,12 +1,13 @@
 //! `cep agent`.
 
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use cep_agent::{AgentAddress, AgentOptions, MIN_CACHE_BYTES};
+use cep_agent::{AgentAddress, AgentOptions, DiskOptions, MIN_CACHE_BYTES};
 use cep_peer::Error;
 use cep_transport::Config;
 
@@ -25,6 +26,12 @@ pub struct Arguments {
     /// Memory for verified blocks [default: an eighth of the memory, at most 16GiB]
     #[arg(long, value_name = "SIZE", env = "CEP_CACHE_MEMORY", value_parser = parse_optional_size)]
     cache_memory: Option<OptionalSize>,
+    /// A local directory for the blocks that memory has evicted [default: none]
+    #[arg(long, value_name = "DIR", env = "CEP_CACHE_DIRECTORY")]
+    cache_directory: Option<OsString>,
+    /// The limit of the files in --cache-directory [default: a tenth of its free space, at most 64GiB]
+    #[arg(long, value_name = "SIZE", env = "CEP_CACHE_SIZE", value_parser = parse_optional_size)]
+    cache_size: Option<OptionalSize>,
     /// Exit after this long without a task or a relayed byte [default: never]
     #[arg(long, value_name = "DURATION", env = "CEP_AGENT_IDLE_TIMEOUT", value_parser = parse_duration)]
     idle_timeout: Option<Duration>,
@@ -47,8 +54,19 @@ pub fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
             "--cache-memory is {memory_bytes} bytes; the minimum is {MIN_CACHE_BYTES}"
         )));
     }
+    let capacity_bytes = arguments.cache_size.flatten();
+    let directory =
+        (arguments.cache_directory).filter(|path| !path.is_empty() && capacity_bytes != Some(0));
+    let directory = directory
+        .map(std::path::absolute)
+        .transpose()
+        .context("cannot resolve --cache-directory")?;
     let options = AgentOptions {
         memory_bytes,
+        disk: directory.map(|directory| DiskOptions {
+            directory,
+            capacity_bytes,
+        }),
         idle_timeout: (arguments.idle_timeout)
             .or(arguments.detached.then_some(DETACHED_IDLE_TIMEOUT)),
         serves_all_users: arguments.all_users,

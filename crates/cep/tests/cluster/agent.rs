@@ -202,6 +202,65 @@ fn small_cache_and_tasks_that_do_not_read_delay_no_other_task() {
     }
 }
 
+#[tokio::test]
+async fn cache_on_disk_serves_what_memory_has_evicted_unless_it_is_damaged() {
+    let content = generate_bytes(9, 50_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let agent = start_agent(
+        &cluster,
+        "--cache-memory 32MiB --cache-directory cache --cache-size 1GB",
+    );
+    let download = |output: &str| {
+        let command = cluster.cep(&format!("get ocean@v1 --json --output {output}"));
+        let summary = command.expect_success().parse_last_line();
+        assert_eq!(get_count(&summary, "agent_bytes"), content.len());
+        assert_content(&cluster.get_path(output), &content);
+    };
+    download("first");
+    let descriptors =
+        std::fs::read_dir(format!("/proc/{}/fd", agent.get_pid().as_raw_nonzero())).unwrap();
+    let mut files = Vec::from_iter(descriptors.flatten().map(|entry| entry.path()));
+    files.retain(|path| {
+        path.read_link()
+            .is_ok_and(|target| target.starts_with(cluster.get_path("cache")))
+    });
+    assert!(
+        !files.is_empty()
+            && cluster
+                .get_path("cache")
+                .read_dir()
+                .unwrap()
+                .next()
+                .is_none()
+    );
+    crate::harness::flip_byte(&files[0], 100);
+    download("second");
+    // The damaged file may have had blocks that the task had already got.
+    download("third");
+
+    cluster.kill("node-0");
+
+    download("fourth");
+    cluster
+        .build_script("cep get ocean@v1 --output - > stream")
+        .expect_success();
+    assert_content(&cluster.get_path("stream"), &content);
+    let (client, version) = (
+        Client::new(load_config(&cluster)).unwrap(),
+        "ocean@v1".parse().unwrap(),
+    );
+    assert!(
+        client
+            .read(&version, Read::range("a", 5..9000))
+            .await
+            .unwrap()
+            == content[5..9000]
+    );
+    let command = cluster.cep("get ocean@v1 --output relayed");
+    command.with_variable("CEP_AGENT", "off").expect_success();
+    assert_content(&cluster.get_path("relayed"), &content);
+}
+
 #[test]
 fn clients_start_one_agent_replace_it_and_leave_none() {
     let content = generate_bytes(5, 5_000_000);
@@ -373,6 +432,9 @@ fn invalid_settings_and_a_second_agent_are_refused() {
     cluster
         .cep("agent --cache-memory 1MB")
         .expect_failure(2, &["--cache-memory", "minimum"]);
+    cluster
+        .cep("agent --cache-directory cluster/cluster.toml")
+        .expect_failure(1, &["cache directory"]);
     let agent = start_agent(&cluster, "");
     cluster.cep("agent").expect_failure(4, &["already running"]);
     cluster.assert_download(b"content");

@@ -47,8 +47,12 @@ impl Worker {
         self.child.stdin.take().unwrap()
     }
 
+    pub fn get_pid(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
     pub fn send_signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        kill_process(self.get_pid(), signal).unwrap();
     }
 
     /// Reads stdout up to the first line that satisfies `predicate`.
