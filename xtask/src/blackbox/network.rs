@@ -81,6 +81,19 @@ impl Host {
         }
     }
 
+    /// Returns whether it runs one request at a time, in a namespace of its own.
+    pub fn is_exclusive(&self) -> bool {
+        self.has_own_counters
+    }
+
+    /// Returns this host under another `name`, for the records of one of its processes.
+    pub fn with_name(&self, name: String) -> Self {
+        Self {
+            name,
+            ..self.clone()
+        }
+    }
+
     /// Calls `action` in this host's network namespace, which processes that it starts inherit.
     pub fn enter<T: Send>(
         &self,

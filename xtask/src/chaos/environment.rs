@@ -40,7 +40,7 @@ impl Environment {
                 .is_ok();
         if !has_namespaces {
             eprintln!(
-                "skipped without root and iproute2: partitions, full disks, stages, byte counts of interfaces"
+                "skipped without root and iproute2: partitions, full disks, stages, agents, byte counts of interfaces"
             );
         }
         let drop_packets = |network: Network| {

@@ -39,6 +39,24 @@ pub fn run_bulk_request(cluster: &Cluster, index: usize, rng: &mut StdRng) -> an
     )
 }
 
+/// Like `run_bulk_request`, on a `host` that is never preempted.
+pub fn run_unpreempted_request(
+    cluster: &Cluster,
+    host: &Host,
+    rng: &mut StdRng,
+) -> anyhow::Result<()> {
+    cluster.sleep_randomly(rng, 0.0..1.0);
+    let (version, selection) = choose_bulk_request(cluster, rng);
+    run_faulty_request(
+        cluster,
+        host,
+        &AtomicBool::new(false),
+        version,
+        selection,
+        rng,
+    )
+}
+
 /// Like `run_bulk_request`, for an ordered stream on `host`.
 pub fn run_stream(cluster: &Cluster, host: &Host, rng: &mut StdRng) -> anyhow::Result<()> {
     cluster.sleep_randomly(rng, 0.0..1.0);

@@ -1,5 +1,6 @@
 //! `cargo xtask chaos`: injects faults into local clusters under load, then checks the records.
 
+mod agent_faults;
 mod cache_faults;
 mod cluster;
 mod damage;
@@ -64,6 +65,9 @@ pub struct Arguments {
     /// The scripted episodes that run beside the other faults. By default, all in turn.
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<ScriptedEpisode>,
+    /// Run the requests of the scripted episodes through an agent, which has faults of its own.
+    #[arg(long)]
+    episode_agent: bool,
     /// The parent of the temporary directory for datasets and outputs. It must be on a disk.
     #[arg(long, default_value = "/var/tmp")]
     data_directory: PathBuf,
@@ -107,7 +111,7 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
             &log_directory,
             arguments.duration,
         )
-        .map(|cluster| run_cluster(&cluster, seed, episodes))
+        .map(|cluster| run_cluster(&cluster, seed, episodes, arguments.episode_agent))
         .with_context(|| format!("running {name}; logs are in {}", log_directory.display()))?;
         History::new(read_cluster_records(&[log_directory])?)
     };
@@ -151,7 +155,12 @@ fn build_binary() -> anyhow::Result<PathBuf> {
 }
 
 /// Runs the load and the faults of schedulers, holders and workers concurrently.
-fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [ScriptedEpisode]) {
+fn run_cluster<'a>(
+    cluster: &'a Cluster,
+    seed: u64,
+    episodes: &'a [ScriptedEpisode],
+    has_episode_agent: bool,
+) {
     let mut seeds = StdRng::seed_from_u64(seed);
     thread::scope(|scope| {
         let mut spawn_loop = |step: Box<Step<'a>>| {
@@ -164,7 +173,9 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [ScriptedEpiso
         spawn_loop(Box::new(|rng| load::run_small_request(cluster, rng)));
         spawn_loop(Box::new(|rng| load::run_burst(cluster, rng)));
         if let Some(interpreter) = &cluster.environment.python_interpreter {
-            spawn_loop(Box::new(|rng| python::run_reads(cluster, interpreter, rng)));
+            spawn_loop(Box::new(|rng| {
+                python::run_reads(cluster, &cluster.python_worker, interpreter, rng)
+            }));
         }
         for index in 0..cluster.workers.len() {
             spawn_loop(Box::new(move |rng| {
@@ -181,6 +192,15 @@ fn run_cluster<'a>(cluster: &'a Cluster, seed: u64, episodes: &'a [ScriptedEpiso
             episodes::run_episode(cluster, episodes[index], rng)
         }));
         spawn_loop(Box::new(|rng| file_readers::run_reads(cluster, rng)));
+        // An agent serves every process of its network namespace.
+        if cluster.network.is_some() {
+            spawn_loop(Box::new(|rng| agent_faults::run_host(cluster, rng)));
+            if has_episode_agent {
+                spawn_loop(Box::new(|rng| {
+                    agent_faults::run_agent(cluster, &cluster.shared_worker, rng)
+                }));
+            }
+        }
         // An audit may fail while there is no quorum. Only the last one has to succeed.
         repeat_step(cluster, || {
             cluster.sleep(AUDIT_INTERVAL);

@@ -30,15 +30,20 @@ const SCRIPT: &str = include_str!("python_reader.py");
 const METHODS: &[&str] = &["cat_ranges", "read_patterns", "download"];
 pub const IN_MEMORY_METHODS: &[&str] = METHODS.split_at(2).0;
 
-/// Runs reads in one process of `interpreter` until the run ends.
-pub fn run_reads(cluster: &Cluster, interpreter: &Path, rng: &mut StdRng) -> anyhow::Result<()> {
-    let mut reader = Reader::start(cluster, &cluster.python_worker, interpreter)?;
+/// Runs reads in one process of `interpreter` on `host` until the run ends.
+pub fn run_reads(
+    cluster: &Cluster,
+    host: &Host,
+    interpreter: &Path,
+    rng: &mut StdRng,
+) -> anyhow::Result<()> {
+    let mut reader = Reader::start(cluster, host, interpreter)?;
     while !cluster.has_ended() {
         cluster.sleep_randomly(rng, 0.0..0.4);
         let range_count = rng.random_range(1..12);
         let selection = select_ranges(rng, range_count, 100_000);
         let version = cluster.versions[rng.random_range(0..2)].clone();
-        reader.run_read(cluster, &cluster.python_worker, version, selection, rng)?;
+        reader.run_read(cluster, host, version, selection, rng)?;
     }
     Ok(())
 }

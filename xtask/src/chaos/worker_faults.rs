@@ -21,6 +21,7 @@ use super::overload::{SHORT_STOP_DURATION, choose_core_fraction, starve_process}
 use crate::blackbox::attempt::{Attempt, Download};
 use crate::blackbox::cli::run_command;
 use crate::blackbox::dataset::flip_byte;
+use crate::blackbox::network::Network;
 use crate::blackbox::ranges::count_bytes;
 use crate::blackbox::record::{ActiveFault, Effect};
 use crate::blackbox::service::wait_until;
@@ -126,6 +127,11 @@ impl<'a> FaultyWorker<'a> {
         ]);
         command.args(["--listen", &format!("{}:0", self.download.host.address)]);
         command
+    }
+
+    /// Returns none unless a partition would affect only this request.
+    fn get_network(&self) -> Option<&'a Network> {
+        (self.cluster.network.as_ref()).filter(|_| self.download.host.is_exclusive())
     }
 
     fn start_attempt(&self) -> anyhow::Result<Attempt<'a>> {
@@ -276,7 +282,7 @@ impl<'a> FaultyWorker<'a> {
     /// Cuts the worker off from every host, or from one holder only.
     fn partition_worker(&mut self) -> anyhow::Result<bool> {
         let attempt = self.start_and_wait()?;
-        if let Some(network) = &self.cluster.network {
+        if let Some(network) = self.get_network() {
             let holder = self
                 .cluster
                 .holders
@@ -301,7 +307,7 @@ impl<'a> FaultyWorker<'a> {
     /// still reaches both sides, so it considers those sources live.
     fn partition_from_sources(&mut self) -> anyhow::Result<bool> {
         let (attempt, cluster, host) = (self.start_and_wait()?, self.cluster, &self.download.host);
-        if let Some(network) = &cluster.network {
+        if let Some(network) = self.get_network() {
             let mut peers: Vec<_> = cluster.holders.iter().map(|holder| &holder.host).collect();
             let mut faults = Vec::new();
             if self.rng.random_bool(0.5) {
