@@ -26,3 +26,13 @@ when each byte has six readers, and 0.15 less when it has one. It was chosen for
 
 A cache without a process costs as much as shared memory does. It would leave each task its handshakes, its detector and its place in the planner, and
 could not relay after the tasks have exited.
+
+## Other choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who reports a loss | The task. When the holders of a missing range stop answering, it leaves the agent and runs its own detector, with the time that it has waited | Mirroring the agent's reports: a second state machine for the 30 s, which would also have to survive the agent's death |
+| Whose credential pulls | The task's, which it hands over | The agent's: it would have to repeat the leader's checks of revocation and expiry, and pulls would lose their owner |
+| What the planner sees | One receiver per group, whose selection never changes. A group that grows is replaced | A selection that grows in place: every index of the planner assumes a fixed one. One receiver per version for all of it: relays and stages are chosen by demand |
+| Which tasks form a group | Those that overlap, and similar ones that start together | Only those that overlap. With 128 tasks of `mixed`, a host then had about 55 receivers. On 100 hosts the leader's thread was saturated, and the job was no faster than without agents |
+| Files of the cache on disk | Unnamed, verified when loaded | Named ones would survive a restart, but need an owner, a lock, a format and a clean-up after a killed job |

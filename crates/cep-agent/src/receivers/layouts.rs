@@ -75,12 +75,14 @@ impl Footprint {
         own.count_overlap(other, offsets)
     }
 
-    /// Returns the union, unless it is too irregular or the two disagree about a segment.
-    pub fn unite(&self, other: &Self) -> Option<Self> {
-        if self.covers(other) {
-            return Some(self.clone());
+    /// Returns the union of `parts`, which have one version. It is none if that is too irregular, or
+    /// if two disagree about a segment. That of one part always exists.
+    pub fn unite(parts: &[&Self]) -> Option<Self> {
+        let (&first, others) = parts.split_first()?;
+        if others.iter().all(|other| first.covers(other)) {
+            return Some(first.clone());
         }
-        let layouts = [&self.layout, &other.layout];
+        let layouts = Vec::from_iter(parts.iter().map(|part| &part.layout));
         let items = layouts.iter().flat_map(|layout| layout.selection().items());
         let selection = Selection::new(items.cloned()).ok()?;
         let measure = |selection: &Selection| cep_messages::encode(selection).len();
@@ -102,14 +104,14 @@ impl Footprint {
             }
         }
         let layout = RequestLayout::new(
-            self.layout.version().clone(),
+            first.layout.version().clone(),
             selection,
             files.into_values().cloned().collect(),
             segments.into_values().cloned().collect(),
         );
         Some(Self {
             layout: Arc::new(layout.ok()?),
-            cells: self.cells.union(&other.cells),
+            cells: parts.iter().flat_map(|part| &part.cells).collect(),
         })
     }
 }

@@ -1,8 +1,12 @@
 //! Decides which tasks of one credential share a receiver.
 //!
-//! Tasks that overlap form a *group*, whose receiver selects their union. The first task of a group does
-//! not wait. A later one joins if the receiver covers it, and otherwise the group is replaced. That loses
-//! the receiver's place in the plan, so each replacement collects tasks for twice as long as the last.
+//! A *group* of tasks has one receiver, which selects their union. Tasks that overlap share one so that
+//! a byte is pulled once. Similar tasks that start together share one because the leader's work, and the
+//! number of connections, grow with the receivers.
+//!
+//! The first task of a group does not wait. A later one joins if the receiver covers it, and otherwise the
+//! group is replaced. That loses its assignments, so each replacement collects tasks for twice as long as
+//! the last.
 
 mod group;
 mod layouts;
@@ -26,6 +30,9 @@ use layouts::Footprint;
 /// The bounds of the time from the start of a group to its replacement.
 const MIN_REPLACEMENT_DELAY: Duration = Duration::from_millis(20);
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
+/// Beyond this many groups of similar tasks that are younger than the duration, a task joins one of them.
+const MAX_YOUNG_GROUP_COUNT: usize = 2;
+const YOUNG_GROUP_DURATION: Duration = Duration::from_secs(10);
 /// The limit of the groups that only relay. The leader has a session for each.
 const MAX_IDLE_GROUP_COUNT: usize = 32;
 
@@ -103,6 +110,11 @@ async fn form_groups(
             let plan = run_blocking(move || plan_groups(planned_at, &current, waiting)).await;
             waiting = plan.waiting;
             for cluster in &plan.clusters {
+                let (task_count, bytes) = (
+                    cluster.tasks.len(),
+                    cluster.footprint.layout.requested_bytes(),
+                );
+                tracing::debug!(task_count, bytes, planning = ?planned_at.elapsed(), "starting a receiver");
                 let delay = (2 * cluster.delay).clamp(MIN_REPLACEMENT_DELAY, MAX_REPLACEMENT_DELAY);
                 let group = Group::new(cluster.footprint.clone(), delay, group_changed.clone());
                 cluster
@@ -140,7 +152,7 @@ fn get_footprint(task: &Subscription) -> Footprint {
 fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>>) -> Plan {
     let mut plan = Plan::default();
     let is_due = |group: &&Arc<Group>| group.replaceable_at <= now;
-    plan.replaced.extend(
+    (plan.replaced).extend(
         groups
             .iter()
             .filter(|group| group.has_lost_task())
@@ -148,71 +160,137 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
             .cloned(),
     );
     // A monitor would make a receiver pull the bytes that it watches.
-    let is_running = |group: &&Arc<Group>| group.list_tasks().iter().any(|task| !task.is_monitor());
-    let running = Vec::from_iter(groups.iter().filter(is_running));
+    let running = Vec::from_iter(groups.iter().filter_map(|group| {
+        let tasks = group
+            .list_tasks()
+            .into_iter()
+            .filter(|task| !task.is_monitor());
+        Some((group, tasks.min_by_key(|task| task.started_at)?))
+    }));
     let mut loose = Vec::new();
     for task in tasks.into_iter().filter(|task| task.is_active()) {
         let footprint = get_footprint(&task);
         let can_join =
             |group: &&Arc<Group>| group.is_intact() && group.footprint.covers(&footprint);
         if task.is_monitor() {
-            loose.push((task, Duration::ZERO));
-        } else if !groups
+            plan.clusters.push(Cluster::new(task, Duration::ZERO));
+            continue;
+        }
+        if groups
             .iter()
             .rev()
             .filter(can_join)
             .any(|group| group.add_task(&task))
         {
-            let overlapping = Vec::from_iter(
-                running
-                    .iter()
-                    .copied()
-                    .filter(|it| it.footprint.overlaps(&footprint)),
+            continue;
+        }
+        let overlapping = running
+            .iter()
+            .filter(|(group, _)| group.footprint.overlaps(&footprint));
+        let mut replaced = Vec::from_iter(overlapping.map(|(group, _)| *group));
+        let young = running.iter().filter(|(_, oldest)| {
+            now < oldest.started_at + YOUNG_GROUP_DURATION && are_similar(oldest, &task)
+        });
+        if replaced.is_empty() && young.clone().count() >= MAX_YOUNG_GROUP_COUNT {
+            replaced.extend(
+                young
+                    .map(|(group, _)| *group)
+                    .min_by_key(|group| group.replaceable_at),
             );
-            if overlapping.iter().all(is_due) {
-                plan.replaced.extend(overlapping.into_iter().cloned());
-                loose.push((task, Duration::ZERO));
-            } else {
-                plan.waiting.push(task);
-            }
+        }
+        if replaced.iter().all(is_due) {
+            plan.replaced.extend(replaced.into_iter().cloned());
+            loose.push(Cluster::new(task, Duration::ZERO));
+        } else {
+            plan.waiting.push(task);
         }
     }
     plan.replaced.sort_by_key(|group| group.peer);
     plan.replaced.dedup_by_key(|group| group.peer);
     for group in &plan.replaced {
-        loose.extend(
-            group
-                .list_tasks()
-                .into_iter()
-                .map(|task| (task, group.replacement_delay)),
-        );
+        for task in group.list_tasks() {
+            let clusters = if task.is_monitor() {
+                &mut plan.clusters
+            } else {
+                &mut loose
+            };
+            clusters.push(Cluster::new(task, group.replacement_delay));
+        }
     }
-    for (task, delay) in loose {
-        add_to_clusters(&mut plan.clusters, task, delay);
+    loose.sort_by_key(|cluster| cluster.footprint.cells.bounds().map(|cells| cells.start));
+    let mut merged = Vec::new();
+    while let Some(first) = loose.first().map(|cluster| cluster.tasks[0].clone()) {
+        let similar = loose.extract_if(.., |cluster| are_similar(&cluster.tasks[0], &first));
+        for cluster in unite_clusters(similar.collect()) {
+            merge_overlapping(&mut merged, cluster);
+        }
     }
+    plan.clusters.extend(merged);
     plan
 }
 
-/// Adds `task`, and merges the clusters that it overlaps.
-fn add_to_clusters(clusters: &mut Vec<Cluster>, task: Arc<Subscription>, delay: Duration) {
-    let (footprint, is_monitor) = (get_footprint(&task), task.is_monitor());
-    let mut merged = Cluster {
-        footprint: footprint.clone(),
-        tasks: vec![task],
-        delay,
+/// Returns whether one receiver would treat the two tasks as their own receivers do. A small task would
+/// wait for a large one, and the planner orders the cells of a stream.
+fn are_similar(left: &Subscription, right: &Subscription) -> bool {
+    // The classes of size start at 2 MiB, 64 MiB, 2 GiB and so on.
+    let classify = |task: &Subscription| {
+        (
+            task.is_stream(),
+            (task.layout.requested_bytes() >> 16).max(1).ilog(32),
+        )
     };
+    left.layout.version() == right.layout.version()
+        && left.job == right.job
+        && classify(left) == classify(right)
+}
+
+impl Cluster {
+    fn new(task: Arc<Subscription>, delay: Duration) -> Self {
+        Self {
+            footprint: get_footprint(&task),
+            tasks: vec![task],
+            delay,
+        }
+    }
+
+    fn absorb_tasks(&mut self, other: &mut Self) {
+        self.tasks.append(&mut other.tasks);
+        self.delay = self.delay.max(other.delay);
+    }
+}
+
+/// Unites the nonempty `clusters`. If that is too irregular, it unites each half of them.
+fn unite_clusters(mut clusters: Vec<Cluster>) -> Vec<Cluster> {
+    let footprints = Vec::from_iter(clusters.iter().map(|cluster| &cluster.footprint));
+    let Some(footprint) = Footprint::unite(&footprints) else {
+        let second = clusters.split_off(clusters.len() / 2);
+        return [clusters, second]
+            .into_iter()
+            .flat_map(unite_clusters)
+            .collect();
+    };
+    let mut united = Cluster {
+        footprint,
+        tasks: Vec::new(),
+        delay: Duration::ZERO,
+    };
+    clusters
+        .iter_mut()
+        .for_each(|cluster| united.absorb_tasks(cluster));
+    vec![united]
+}
+
+/// Adds `added` to `clusters`, together with those that it overlaps.
+fn merge_overlapping(clusters: &mut Vec<Cluster>, mut added: Cluster) {
     clusters.retain_mut(|other| {
-        let is_related =
-            !is_monitor && !other.tasks[0].is_monitor() && other.footprint.overlaps(&footprint);
-        let Some(union) = is_related
-            .then(|| other.footprint.unite(&merged.footprint))
-            .flatten()
-        else {
+        let union = (other.footprint.overlaps(&added.footprint))
+            .then(|| Footprint::unite(&[&other.footprint, &added.footprint]));
+        let Some(union) = union.flatten() else {
             return true;
         };
-        (merged.footprint, merged.delay) = (union, merged.delay.max(other.delay));
-        merged.tasks.append(&mut other.tasks);
+        added.footprint = union;
+        added.absorb_tasks(other);
         false
     });
-    clusters.push(merged);
+    clusters.push(added);
 }

@@ -66,7 +66,7 @@ pub(crate) struct Subscription {
     pub job: JobName,
     pub download_limit: Option<u64>,
     limiter: RateLimiter,
-    started_at: Instant,
+    pub started_at: Instant,
     waited: Duration,
     state: Mutex<State>,
     /// Notified when there may be something to send, and when that should not wait for more.
@@ -198,6 +198,10 @@ impl Subscription {
     /// Returns whether it lasts, and has yet to send something.
     pub fn is_active(&self) -> bool {
         !self.end.is_cancelled() && !self.state.lock().queue.missing.is_empty()
+    }
+
+    pub fn is_stream(&self) -> bool {
+        self.state.lock().stream.is_some()
     }
 
     /// Returns whether it only watches for losses, and takes no byte.

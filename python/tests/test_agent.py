@@ -1,0 +1,26 @@
+"""Python clients behind the agent that they start."""
+
+import signal
+from pathlib import Path
+
+import pytest
+from local_cluster import LocalCluster
+
+import cep
+
+
+def test_clients_share_the_cache_of_an_agent_that_they_start(
+    own_cluster: LocalCluster, content: bytes, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    url = f"cep://{own_cluster.publish_files({'a': content})}/a"
+    monkeypatch.setenv("CEP_CONFIG", str(own_cluster.config))
+    monkeypatch.setenv("CEP_AGENT", "start")
+    monkeypatch.setenv("CEP_AGENT_IDLE_TIMEOUT", "1s")
+    first = cep.Client()
+    first.download(url, tmp_path / "first")
+
+    own_cluster.send_signal("node-0", signal.SIGKILL)
+
+    assert cep.CepFileSystem(skip_instance_cache=True).cat_file(url, 5, 5000) == content[5:5000]
+    cep.Client().download(url, tmp_path / "second")
+    assert (tmp_path / "first").read_bytes() == (tmp_path / "second").read_bytes() == content
