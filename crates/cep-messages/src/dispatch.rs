@@ -193,6 +193,8 @@ pub struct Snapshot {
     pub held_bytes: u64,
     /// Set if the request is an ordered stream.
     pub window: Option<StreamWindow>,
+    /// Whether the worker executes a [`StageCommand`].
+    pub can_stage: bool,
 }
 
 /// The part of an ordered stream that is in memory or may be. It replaces the previous one.
@@ -307,7 +309,7 @@ impl Holdings {
 /// bytes, and an irregular one at most 200 kB.
 pub const MAX_PARTIAL_SEGMENT_BYTES: usize = 8 << 20;
 
-/// From the leader to a holder.
+/// From the leader to a holder, or to a worker that can stage, which then acts as that holder.
 ///
 /// A stage is a receiver in the holder's process and memory. It opens its own session, registers
 /// with its holder's peer ID, `stage_id`, version and selection, and then behaves as a worker.
@@ -328,3 +330,5 @@ pub enum StageCommand {
 
 /// The limit of the selected bytes of all stages of one holder.
 pub const MAX_STAGED_BYTES: u64 = 512 << 20;
+/// The same for one worker.
+pub const MAX_WORKER_STAGED_BYTES: u64 = 64 << 20;

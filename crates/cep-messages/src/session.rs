@@ -307,7 +307,7 @@ pub struct HolderRegistration {
     pub address: SocketAddr,
 }
 
-/// A stage that a holder started on a [`StageCommand`].
+/// A stage that a holder or a worker started on a [`StageCommand`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StageRegistration {
     pub holder: PeerId,
@@ -316,6 +316,8 @@ pub struct StageRegistration {
     pub selection: Arc<Selection>,
     pub address: SocketAddr,
     pub share: Share,
+    /// Whether `holder` is a worker. Only a node's credential may register any other stage.
+    pub is_on_worker: bool,
 }
 
 /// How a worker ended its request.

@@ -6,7 +6,6 @@ mod fetcher;
 mod heartbeats;
 mod revocations;
 mod session;
-mod stage;
 mod tasks;
 
 use std::net::{IpAddr, SocketAddr};
@@ -28,7 +27,6 @@ use tokio::net::TcpListener;
 
 use crate::address::AddressMonitor;
 use crate::cache::Cache;
-use crate::stage::Stages;
 use tasks::TaskRunner;
 
 /// The limit of the open published files. They get at most an eighth of the descriptors, since
@@ -119,7 +117,7 @@ async fn serve_store(
         .name
         .unwrap_or_else(|| get_default_name(&options.data_directory));
     tracing::info!(%node, name, %address, "serving");
-    let stages = Stages::new(
+    let stages = cep_peer::internal::Stages::for_node(
         client.clone(),
         pool.clone(),
         server.clone(),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use cep_messages::dispatch::UploadLoad;
 use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::session::{HolderRegistration, HolderReport, Registration, Report};
+use cep_peer::internal::Stages;
 use cep_server::RangeServer;
 use cep_session::{Error, SchedulerClient, Session, SessionEnd, SessionEvent};
 use cep_store::holder::HolderStore;
@@ -14,7 +15,6 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use super::tasks::TaskRunner;
 use crate::cache::Cache;
-use crate::stage::Stages;
 
 /// The interval at which changes of the load and of the holdings are reported.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);

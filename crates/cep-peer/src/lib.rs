@@ -40,5 +40,5 @@ pub mod internal {
     pub use crate::pool::{FetchCounts, Lane, Pool, Refusal, Replicas, Response};
     pub use crate::pull::Receiver;
     pub use crate::source::select_read_ahead;
-    pub use crate::transfer::{Attachment, AttachmentEvent, Holders};
+    pub use crate::transfer::{Attachment, AttachmentEvent, Holders, Stages};
 }

@@ -31,6 +31,8 @@ pub struct Settings {
     pub cut_through_blocks: f64,
     /// Whether idle holders stage hot cells.
     pub staging: bool,
+    /// Whether workers stage the union of selections that overlap in part. It needs `staging`.
+    pub union_stages: bool,
     /// Whether a max-flow chooses the holder of each first copy.
     pub first_copy_flow: bool,
     /// Whether a second source shares a late assignment.
@@ -55,6 +57,7 @@ impl Default for Settings {
             min_round_s: 0.04,
             cut_through_blocks: 6.0,
             staging: true,
+            union_stages: true,
             first_copy_flow: true,
             sharing: true,
             minimize_mean_wait: false,

@@ -246,6 +246,7 @@ impl Leader {
             version,
             selection,
             share,
+            is_on_worker,
             ..
         } = stage;
         let holder_session = self
@@ -254,12 +255,23 @@ impl Leader {
             .map(|session_id| &self.sessions[session_id]);
         let holder_session =
             holder_session.map(|session| (session.subject, session.location.clone()));
-        let Some((Subject::Node(node), location)) = holder_session else {
+        let Some((subject, location)) = holder_session else {
             return Err(CallError::Retry(format!(
                 "holder {holder} of stage {stage_id} is not attached"
             )));
         };
-        find_node(state, node, holder, caller)?;
+        match (subject, is_on_worker) {
+            (Subject::Node(node), false) => drop(find_node(state, node, holder, caller)?),
+            (Subject::Request(request), true) => {
+                let record = state.requests.get(request);
+                record.map_or(Ok(()), |record| record.check_owner(caller))?;
+            }
+            _ => {
+                let message =
+                    format!("{subject} cannot have a stage with is_on_worker={is_on_worker}");
+                return Err(CallError::Invalid(message));
+            }
+        }
         let kind = create_receiver(state, version)?;
         let peer = derive_stage_peer(holder, stage_id);
         self.check_peer_unused(peer, Subject::Stage { holder, stage_id })?;

@@ -122,6 +122,7 @@ impl Worker {
             last_assignment: self.last_assignment,
             held_bytes: self.get_reported_bytes(),
             window,
+            can_stage: false,
         }
     }
 

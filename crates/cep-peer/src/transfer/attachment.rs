@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cep_layout::{PeerId, SegmentRecord, Selection};
 use cep_messages::catalog::RecordPage;
-use cep_messages::dispatch::WorkerCommand;
+use cep_messages::dispatch::{StageCommand, WorkerCommand, WorkerReport};
 use cep_messages::session::{Registration, Report};
 use cep_server::RangeServer;
 use cep_server::RelayOrigin;
@@ -18,6 +18,9 @@ use super::delegation::Independence;
 use super::holders::HeldSegments;
 use super::{Holders, ResolvedQuery};
 use crate::pull::{Receiver, ReceiverEvent};
+
+/// Takes the commands for the stages of a worker, each with that worker's incarnation.
+pub(super) type StageCommands = mpsc::UnboundedSender<(PeerId, StageCommand)>;
 
 /// What the owner of an [`Attachment`] must handle.
 pub enum AttachmentEvent {
@@ -39,6 +42,9 @@ pub struct Attachment {
     pub(crate) held_segments: HeldSegments,
     /// Whether a leader has sent [`WorkerCommand::Unrelayed`].
     pub is_unrelayed: bool,
+    /// Set for a worker that offers to host stages.
+    pub(super) stage_commands: Option<StageCommands>,
+    peer: Option<PeerId>,
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
     client: SchedulerClient,
     server: Option<RangeServer>,
@@ -68,6 +74,8 @@ impl Attachment {
             delegation: JoinSet::new(),
             held_segments: HeldSegments::default(),
             is_unrelayed: false,
+            stage_commands: None,
+            peer: None,
         };
         attachment.add_holders(query.layout.segments());
         attachment
@@ -115,7 +123,12 @@ impl Attachment {
 
     fn handle_receiver_event(&mut self, event: ReceiverEvent) -> Option<AttachmentEvent> {
         match event {
-            ReceiverEvent::Report(report) => self.session.send(Report::Worker(report)),
+            ReceiverEvent::Report(mut report) => {
+                if let WorkerReport::Snapshot(snapshot) = &mut report {
+                    snapshot.can_stage = self.stage_commands.is_some();
+                }
+                self.session.send(Report::Worker(report));
+            }
             ReceiverEvent::ChecksumFailure => self.session.send(Report::ChecksumFailures(1)),
             ReceiverEvent::RefreshHolders => self.refresh_holders(),
             ReceiverEvent::AnnounceUnavailable => return Some(AttachmentEvent::UnavailableChanged),
@@ -128,6 +141,7 @@ impl Attachment {
     fn handle_session_event(&mut self, event: SessionEvent) -> Option<AttachmentEvent> {
         match event {
             SessionEvent::Attached { peer } => {
+                self.peer = Some(peer);
                 self.receiver.update(|worker, _| worker.handle_attached());
                 return Some(AttachmentEvent::Attached(peer));
             }
@@ -136,7 +150,13 @@ impl Attachment {
             SessionEvent::Worker(command) => self
                 .receiver
                 .update(|worker, now| worker.handle_command(now, command)),
-            SessionEvent::Holder(_) | SessionEvent::Cache(_) => {}
+            SessionEvent::Holder(command) => {
+                if let (Some(commands), Some(peer)) = (&self.stage_commands, self.peer) {
+                    // The channel closes only with the runtime.
+                    let _ = commands.send((peer, command));
+                }
+            }
+            SessionEvent::Cache(_) => {}
             SessionEvent::Ended(end) => {
                 return Some(AttachmentEvent::Failed(match end {
                     SessionEnd::Cancelled => {

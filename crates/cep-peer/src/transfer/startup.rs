@@ -23,6 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::delegation::run_delegation;
 use super::holders::HeldSegments;
+use super::stages::Stages;
 use super::waiting::LeaderWait;
 use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell};
 use crate::agent::{DELEGATED_WINDOW_BYTES, Feed};
@@ -121,7 +122,7 @@ pub(super) async fn start(
     let (receiver, events) = Receiver::new(
         layout.clone(),
         store.clone(),
-        pool,
+        pool.clone(),
         runtime.clone(),
         request.peer.download_limit,
         Share::new(endpoint.identity().get_owner(), &request.peer.job),
@@ -172,6 +173,11 @@ pub(super) async fn start(
         job: request.peer.job.clone(),
         is_delegated,
     };
+    // A stage would exceed a download limit, or the memory that a read or a stream promises.
+    let can_stage = request.peer.download_limit.is_none()
+        && matches!(request.destination, Destination::Path { .. });
+    let relay = server.clone().zip(address).filter(|_| can_stage);
+    let stages = relay.map(|relay| Stages::spawn_for_worker(&runtime, client.clone(), pool, relay));
     let mut attachment = Attachment::new(
         client.clone(),
         Registration::Worker(registration.clone()),
@@ -179,6 +185,7 @@ pub(super) async fn start(
         (receiver, events),
         server,
     );
+    attachment.stage_commands = stages;
     if let Some((agent, connection)) = delegation {
         let feed = Feed {
             agent,

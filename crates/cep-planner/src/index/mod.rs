@@ -86,6 +86,15 @@ impl DemandIndex {
         self.requests.iter()
     }
 
+    pub fn set_can_stage(&mut self, key: PeerKey, can_stage: bool) {
+        let request = &mut self.requests[key];
+        request.can_stage = can_stage && request.role == Role::Relay;
+    }
+
+    pub fn is_stage(&self, key: PeerKey) -> bool {
+        (self.get(key)).is_some_and(|request| request.role == Role::Stage)
+    }
+
     pub fn get_regions(&self, version: VersionId) -> &Regions {
         &self.versions[&version]
     }
@@ -126,6 +135,10 @@ impl DemandIndex {
                 sampled,
                 held.count() + missing.count(),
             );
+            if request.role == Role::Stage {
+                // A union stage has all that its waiters need, and a fallback supplies later ones.
+                request.shape.density = 1.0;
+            }
         }
         let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
         request.entries.reserve(entry_count);

@@ -1,5 +1,7 @@
 //! The demand for one region, and its relays.
 
+use std::cell::Cell;
+
 use crate::cells::{CellCounts, CellMask};
 use crate::peers::PeerKey;
 
@@ -65,6 +67,8 @@ impl Members {
 pub struct Region {
     pub waiters: Members,
     pub relays: Members,
+    /// The number of waiters when their selections were last found to need no union stage.
+    pub rejected_waiter_count: Cell<usize>,
 }
 
 /// Inserts, replaces or removes the item of `list` at `index`, and updates `index`. Returns the item

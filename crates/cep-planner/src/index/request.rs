@@ -83,6 +83,8 @@ pub struct Request {
     /// Whether it started after its version had a cache, which then replaces the holders.
     pub prefers_caches: bool,
     pub shape: Shape,
+    /// Whether its process hosts union stages.
+    pub can_stage: bool,
     /// Set for an ordered stream.
     pub window: Option<Box<StreamWindow>>,
     pub missing_cell_count: u64,
@@ -110,6 +112,7 @@ impl Request {
             has_snapshot: false,
             prefers_caches: false,
             shape: Shape::default(),
+            can_stage: false,
             window: None,
             missing_cell_count: 0,
             stored_revision: Cell::new(None),

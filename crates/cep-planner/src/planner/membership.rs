@@ -35,8 +35,12 @@ impl Planner {
 
     /// Removes a version and its receivers.
     pub fn remove_version(&mut self, id: VersionId) {
-        self.stages
-            .stop(&mut self.state, |stage| stage.version == id);
+        // A stage uses the links of its host, so it is removed first.
+        for key in (self.stages).stop(&mut self.state, |stage| stage.version == id) {
+            if self.state.peers.contains(key) {
+                self.remove_key(key);
+            }
+        }
         let receivers = self
             .state
             .index
@@ -122,7 +126,7 @@ impl Planner {
         }
     }
 
-    /// Adds the receiver of a stage on `holder`, which an earlier leader may have started.
+    /// Adds the receiver of a stage on the node or worker `holder`, which an earlier leader may have started.
     pub fn add_stager(
         &mut self,
         now: Duration,
@@ -133,10 +137,11 @@ impl Planner {
         share: Share,
     ) {
         let peers = &self.state.peers;
-        let Some((holder, _)) = peers.find_holder(holder) else {
+        let Some(holder) = peers.find_key(holder) else {
             return;
         };
         if self.state.versions.contains_key(&version) && peers.find_holder(peer).is_none() {
+            let share = self.state.index.get(holder).map_or(share, |it| it.share);
             let peer = Peer {
                 id: peer,
                 address: peers.get(holder).and_then(|holder| holder.address),
@@ -206,12 +211,11 @@ impl Planner {
     }
 
     fn remove_key(&mut self, key: PeerKey) {
-        let mut stages = Vec::new();
         if self.state.index.get(key).is_none() {
             let caches = Vec::from_iter(self.state.caches.iter_caches(key));
             caches.into_iter().for_each(|cache| self.remove_key(cache));
-            stages = self.stages.remove(|stage| stage.holder == key);
         }
+        let stages = self.stages.remove_host(key);
         for key in stages.iter().filter_map(|stage| stage.peer).chain([key]) {
             self.dispatcher.remove_peer(&mut self.state, key);
             self.held_bytes.remove(key);

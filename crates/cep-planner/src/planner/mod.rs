@@ -236,6 +236,9 @@ impl Planner {
             for _ in 0..state.active_versions.len().min(STAGED_VERSION_COUNT) {
                 self.staged_index = (self.staged_index + 1) % state.active_versions.len();
                 let id = state.active_versions[self.staged_index];
+                if state.settings.union_stages {
+                    self.stages.stage_unions(state, id);
+                }
                 self.stages.stage_hot_cells(state, id);
             }
         }

@@ -142,6 +142,7 @@ impl Planner {
             let (source, cells) = (source.unwrap_or_default(), &assignment.cells);
             adopt_assignment(state, key, (assignment.id, state.now), source, cells);
         }
+        state.index.set_can_stage(key, snapshot.can_stage);
         if state.index[key].role == Role::Stage {
             self.stages.adopt_cells(state, key, &missing.union(held));
         }

@@ -83,6 +83,7 @@ pub fn collect_candidates(
         collector.withdraw_cached_cells();
     }
     collector.withdraw_relayed_cells();
+    collector.withdraw_united_cells();
     collector.add_last_resorts();
     collector.limit_relays(source, quota);
     router.add_work(1 + 2 * collector.result.list.len());
@@ -406,6 +407,22 @@ impl Collector<'_> {
         for source in self.result.list.iter_mut().filter(|it| is_throttled(it)) {
             source.offered &= !relayed;
             source.held &= !relayed;
+        }
+    }
+
+    /// Keeps holders and workers from sending the cells of a union stage. A route through partial
+    /// relays would end at a holder too.
+    fn withdraw_united_cells(&mut self) {
+        let (state, united) = (
+            self.state,
+            self.router.select_united_cells(self.id, self.cells),
+        );
+        if united != 0 && self.subtracted.is_empty() {
+            let sources = self.result.list.iter_mut();
+            for source in sources.filter(|source| !state.index.is_stage(source.key)) {
+                source.offered &= !united;
+                source.held &= !united;
+            }
         }
     }
 

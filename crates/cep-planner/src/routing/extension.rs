@@ -87,7 +87,10 @@ fn select_similar_cells(
     (id, cells): (RegionId, CellMask),
     copy_count: u32,
 ) -> CellMask {
-    let cells = cells & router.get_allowed_cells(leg.source, id);
+    let mut cells = cells & router.get_allowed_cells(leg.source, id);
+    if !router.state.index.is_stage(leg.source) {
+        cells &= !router.select_united_cells(id, cells);
+    }
     if let Some(relay) = router.state.index.get(leg.source) {
         return relay.find_entry(id).map_or(0, |(index, entry)| {
             let get_arrivals = |due_at| router.iter_arrivals((leg.source, index), cells, due_at);

@@ -4,13 +4,14 @@ use std::cell::Cell;
 
 use cep_layout::GROUP_BYTES;
 
-use super::budget::Budget;
+use super::budget::{Budget, RECOVERY_BUDGET_ROUNDS};
 use crate::assignments::LATE_ROUNDS;
 use crate::cells::{CellMask, RegionId};
 use crate::history::History;
-use crate::index::{EntryIndex, Region, Request};
+use crate::index::{EntryIndex, Region, Request, Role};
 use crate::network::Network;
 use crate::peers::PeerKey;
+use crate::stages::is_union_stage_working;
 use crate::state::State;
 use crate::time_scale::TimeScale;
 use crate::version::Version;
@@ -104,6 +105,26 @@ impl<'a> Router<'a> {
     pub fn get_allowed_cells(&self, source: PeerKey, region: RegionId) -> CellMask {
         let now = self.state.now;
         !self.history.get_excluded_cells(now, source, region)
+    }
+
+    /// Returns those `cells` of the region `id` that a worker takes only from stages, because a union
+    /// stage has them or is obtaining them. A receiver that has long been idle takes any source.
+    pub fn select_united_cells(&self, id: RegionId, cells: CellMask) -> CellMask {
+        let (state, region) = (self.state, self.get_region(id));
+        let is_urgent = self.is_replacement || self.budget.rounds >= RECOVERY_BUDGET_ROUNDS;
+        if is_urgent || self.request.role == Role::Stage {
+            return 0;
+        }
+        let stages = region.waiters.stages.iter().chain(&region.relays.stages);
+        let united = stages
+            .filter(|stage| stage.cells & cells != 0 && is_union_stage_working(state, stage.key))
+            .filter(|stage| !self.history.is_suspect(state.now, stage.key))
+            .map(|stage| stage.cells & self.get_allowed_cells(stage.key, id))
+            .fold(0, |united, cells| united | cells);
+        match united {
+            0 => 0,
+            _ => united & self.version.get_stored_cells(id),
+        }
     }
 
     /// Returns whether the gate of `source` admits the receiver.

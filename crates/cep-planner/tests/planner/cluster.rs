@@ -308,6 +308,7 @@ impl Cluster {
     pub fn send_snapshot(&mut self, peer: PeerId) {
         let receiver = &self.receivers[&peer];
         let snapshot = Snapshot {
+            can_stage: false,
             window: None,
             missing_cells: self.get_cells(&receiver.missing),
             held_cells: self.get_complete_cells(receiver),

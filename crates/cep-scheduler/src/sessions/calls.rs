@@ -7,7 +7,7 @@ use cep_core::requests::check_selection_size;
 use cep_core::state::ClusterState;
 use cep_layout::{Location, Selection, VersionId};
 use cep_messages::log::{Applied, Command, RequestCommand};
-use cep_messages::session::{Call, CallError, InstanceId, Registration, Reply, Subject};
+use cep_messages::session::{Call, CallError, InstanceId, Registration, Reply};
 use cep_transport::{Identity, Role};
 
 use super::connection::Client;
@@ -33,7 +33,7 @@ impl Sessions {
                 registration,
                 location,
             } => {
-                authorize_session(identity, registration.get_subject())?;
+                authorize_session(identity, &registration)?;
                 Box::pin(self.register(identity, instance, registration, location)).await?
             }
             Call::Reattach {
@@ -41,7 +41,7 @@ impl Sessions {
                 registration,
                 location,
             } => {
-                authorize_session(identity, registration.get_subject())?;
+                authorize_session(identity, &registration)?;
                 Attachment::from_incarnation(peer, registration, location)?
             }
             Call::Finish {
@@ -158,10 +158,11 @@ impl Sessions {
     }
 }
 
-/// Every role may be a worker or an agent. Only a node may be a holder or a stage.
-fn authorize_session(identity: &Identity, subject: Subject) -> Result<(), CallError> {
-    match (subject, identity.role) {
-        (Subject::Request(_) | Subject::Agent(_), _) | (_, Role::Node) => Ok(()),
+/// Every role may be a worker, its stage or an agent. Only a node may be a holder or its stage.
+fn authorize_session(identity: &Identity, registration: &Registration) -> Result<(), CallError> {
+    match (registration, identity.role) {
+        (Registration::Worker(_) | Registration::Agent(_), _) | (_, Role::Node) => Ok(()),
+        (Registration::Stage(stage), _) if stage.is_on_worker => Ok(()),
         (_, role) => Err(CallError::Denied(format!(
             "acting as a holder requires a node credential, but {:?} has role {role}",
             identity.name

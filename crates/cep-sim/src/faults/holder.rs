@@ -129,6 +129,7 @@ impl World {
                 selection: query.selection.clone(),
                 address: get_address(host),
                 share,
+                is_on_worker: false,
             };
             let stage = self.network.spawn_process(host);
             self.start_receiver(stage, query, Registration::Stage(registration));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::{PeerId, Selection};
-use cep_messages::dispatch::StageCommand;
+use cep_messages::dispatch::{StageCommand, WorkerReport};
 use cep_messages::session::{HolderReport, Notice, Registration, Report, StageRegistration};
 use cep_messages::share::Share;
 
@@ -139,6 +139,7 @@ impl Simulation<'_> {
             selection,
             address: get_address(host),
             share,
+            is_on_worker: !self.peers[holder].is_holder(),
         });
         let stage = self.start_peer(host, registration, Some(receiver));
         self.hosts[host].stages.insert(stage_id, stage);
@@ -201,7 +202,10 @@ impl Simulation<'_> {
         self.send_to_leader(index, SessionInput::Register(Box::new(arguments)));
     }
 
-    pub(super) fn send_report(&mut self, index: PeerIndex, report: Report) {
+    pub(super) fn send_report(&mut self, index: PeerIndex, mut report: Report) {
+        if let Report::Worker(WorkerReport::Snapshot(snapshot)) = &mut report {
+            snapshot.can_stage = self.options.window_share.is_none();
+        }
         self.send_to_leader(index, SessionInput::Report(report));
     }
 

@@ -228,3 +228,36 @@ fn requests_that_share_no_bytes_finish_in_turn() {
         "{summary:?}"
     );
 }
+
+/// Returns 24 workers that each select a third of 2,000 records, from one holder.
+fn build_irregular_workload(holder_bytes_per_s: u64, faults: Value) -> Workload {
+    use rand::{Rng, SeedableRng};
+    let mut generator = rand::rngs::StdRng::seed_from_u64(1);
+    let workers = [(); 24].map(|()| {
+        let records = (0..2000).filter(|_| generator.random_ratio(1, 3));
+        Value::from_iter(records.map(|index| json!([index * 4000, 2000])))
+    });
+    let mut workload = build_workload(&[json!([[0, 8 * MB]])], &workers, faults);
+    workload.holders[0].upload_bytes_per_s = holder_bytes_per_s.try_into().unwrap();
+    workload
+}
+
+#[test]
+fn union_stages_start_only_if_the_holder_is_saturated() {
+    let summary = run(&build_irregular_workload(MB / 2, json!([])), vec![0]);
+    // The union has 4 MB, and 5 MB with whole leaves and hashes.
+    assert!(summary.holder_sent_bytes < 7 * MB, "{summary:?}");
+    let summary = run(&build_irregular_workload(100 * MB, json!([])), vec![0]);
+    assert_eq!(summary.stage_sent_bytes, 0, "{summary:?}");
+}
+
+#[test]
+fn workers_do_not_wait_for_the_union_stages_of_failed_workers() {
+    let faults = ["kill", "pause", "partition"]
+        .iter()
+        .enumerate()
+        .map(|(index, action)| json!({"at_s": 3, "action": action, "target": format!("w{index}")}));
+    let summary = run(&build_irregular_workload(MB / 2, faults.collect()), vec![0]);
+    assert!(summary.stage_sent_bytes > 10 * MB, "{summary:?}");
+    assert!(summary.makespan_s < Some(18.0), "{summary:?}");
+}

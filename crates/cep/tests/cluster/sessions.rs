@@ -108,6 +108,7 @@ impl Fixture {
             address,
         });
         let stage_registration = Registration::Stage(StageRegistration {
+            is_on_worker: false,
             share: Default::default(),
             holder,
             stage_id,

@@ -200,6 +200,7 @@ impl Task {
         (self.progress, self.is_urgent) = (Progress::default(), false);
         (self.reported_at, self.synchronized_at) = (now, now);
         WorkerReport::Snapshot(Snapshot {
+            can_stage: false,
             missing_cells: self.missing.clone(),
             held_cells: self.held.clone(),
             assignments: Vec::from_iter(self.transfers.iter().map(|it| it.assignment.clone())),

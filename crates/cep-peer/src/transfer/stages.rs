@@ -1,4 +1,4 @@
-//! Stages: receivers in a holder's memory that relay hot ranges on the holder's idle uplink.
+//! Stages: receivers in the memory of a node or a worker, which relay bytes that only others need.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,25 +6,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{PeerId, Selection, VersionId};
-use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
+use cep_messages::dispatch::{MAX_STAGED_BYTES, MAX_WORKER_STAGED_BYTES, StageCommand};
 use cep_messages::session::{Registration, StageRegistration};
 use cep_messages::share::Share;
-use cep_peer::ResolvedQuery;
-use cep_peer::internal::{Attachment, AttachmentEvent, Pool, Receiver};
 use cep_server::RangeServer;
 use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::{OutputForm, WorkerStore};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
+
+use super::attachment::{Attachment, AttachmentEvent, StageCommands};
+use super::request::ResolvedQuery;
+use crate::pool::Pool;
+use crate::pull::Receiver;
 
 /// A stage ends when it has answered no pull for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The limit of the stages of one holder.
 const MAX_STAGE_COUNT: usize = 256;
 
-/// The stages of one holder. Dropping it ends them.
-pub(crate) struct Stages {
+/// The stages of one node or worker. Dropping it ends them.
+pub struct Stages {
     context: Arc<StageContext>,
     tasks: BTreeMap<u64, AbortOnDropHandle<()>>,
 }
@@ -37,23 +40,51 @@ struct StageContext {
     download_limit: Option<u64>,
     /// One permit per byte of memory.
     memory: Semaphore,
+    is_on_worker: bool,
 }
 
 impl Stages {
-    pub fn new(
+    pub fn for_node(
         client: SchedulerClient,
         pool: Pool,
         server: RangeServer,
         download_limit: Option<u64>,
     ) -> Self {
-        let memory = Semaphore::new(MAX_STAGED_BYTES as usize);
-        let context = StageContext {
+        Self::new(StageContext {
             client,
             pool,
             server,
             download_limit,
-            memory,
-        };
+            memory: Semaphore::new(MAX_STAGED_BYTES as usize),
+            is_on_worker: false,
+        })
+    }
+
+    /// Runs the stages of the worker at `address` on `runtime`, until the result is dropped.
+    pub(super) fn spawn_for_worker(
+        runtime: &Handle,
+        client: SchedulerClient,
+        pool: Pool,
+        (server, address): (RangeServer, SocketAddr),
+    ) -> StageCommands {
+        let mut stages = Self::new(StageContext {
+            client,
+            pool,
+            server,
+            download_limit: None,
+            memory: Semaphore::new(MAX_WORKER_STAGED_BYTES as usize),
+            is_on_worker: true,
+        });
+        let (sender, mut commands) = mpsc::unbounded_channel();
+        runtime.spawn(async move {
+            while let Some((worker, command)) = commands.recv().await {
+                stages.handle_command(worker, address, command);
+            }
+        });
+        sender
+    }
+
+    fn new(context: StageContext) -> Self {
         Self {
             context: Arc::new(context),
             tasks: BTreeMap::new(),
@@ -111,7 +142,8 @@ impl StageContext {
             .and_then(|count| self.memory.try_acquire_many(count).ok());
         let _permit = permit.ok_or_else(|| {
             Error::other(format_args!(
-                "{byte_count} more bytes exceed the limit of {MAX_STAGED_BYTES} staged bytes"
+                "{byte_count} more bytes exceed the {} bytes that are free for stages",
+                self.memory.available_permits()
             ))
         })?;
         let store = Arc::new(WorkerStore::in_memory(query.layout.clone()));
@@ -131,6 +163,7 @@ impl StageContext {
             selection,
             address,
             share,
+            is_on_worker: self.is_on_worker,
         });
         let mut attachment = Attachment::new(
             client,

@@ -1,7 +1,9 @@
 //! Starts and stops stages: caches on holders that relay cells which other holders store.
 //!
 //! A stage adds an idle holder's upload to a hot region, or carries cells to a worker that cannot
-//! reach their holders.
+//! reach their holders. Workers host the stages of [`unions`].
+
+mod unions;
 
 use cep_layout::{RangeSet, Selection, SelectionItem, VersionId};
 use cep_messages::dispatch::{MAX_STAGED_BYTES, StageCommand};
@@ -12,6 +14,7 @@ use crate::cells::{self, CellCounts, CellMask, RegionId};
 use crate::index::{Region, Role};
 use crate::peers::PeerKey;
 use crate::state::{Output, State};
+pub use unions::is_union_stage_working;
 
 /// The number of times that a holder must be able to send its stage in the remaining time.
 const MIN_SEND_COUNT: f64 = 6.0;
@@ -36,6 +39,7 @@ type Masks = Vec<(RegionId, CellMask)>;
 
 #[derive(Debug)]
 pub struct Stage {
+    /// The node or the worker whose process and links it uses.
     pub holder: PeerKey,
     pub version: VersionId,
     /// `None` until the stage has registered.
@@ -57,6 +61,10 @@ pub struct Stages {
     copies: FxHashMap<(VersionId, RegionId), CellCounts>,
     /// The receivers of the stages that routes have replaced since the last [`Stages::stop_unused`].
     replaced_peers: Vec<PeerKey>,
+    /// The attached peers that have had a stage. The removal of any other scans no stages.
+    hosts: FxHashSet<PeerKey>,
+    /// The index of the first region that [`Stages::stage_unions`] scans, modulo their number.
+    union_scan_start: usize,
 }
 
 /// Removes and returns the last `cell_count` cells of `masks`.
@@ -451,11 +459,26 @@ impl Stages {
         let Ok(selection) = Selection::new(items) else {
             return;
         };
+        self.send_start(
+            state,
+            (key, version),
+            (&cells, selection),
+            (share, is_route),
+        );
+    }
+
+    fn send_start(
+        &mut self,
+        state: &mut State,
+        (key, version): (PeerKey, VersionId),
+        (cells, selection): (&RangeSet, Selection),
+        (share, is_route): (Share, bool),
+    ) {
         let sequence = state.allocate_sequence_number() & u64::from(u32::MAX);
         let stage_id = state.term << u32::BITS | sequence;
         let index = self.touch_stage(state.now, (key, version, stage_id));
         self.stages[index].is_route = is_route;
-        self.set_cells(state, index, &cells);
+        self.set_cells(state, index, cells);
         let command = StageCommand::Start {
             stage_id,
             version,
@@ -469,6 +492,7 @@ impl Stages {
     fn touch_stage(&mut self, now: f64, name: (PeerKey, VersionId, u64)) -> usize {
         let is_named = |stage: &Stage| (stage.holder, stage.version, stage.id) == name;
         let index = self.stages.iter().position(is_named).unwrap_or_else(|| {
+            self.hosts.insert(name.0);
             self.stages.push(Stage {
                 holder: name.0,
                 version: name.1,
@@ -552,8 +576,16 @@ impl Stages {
         stopped.iter().filter_map(|stage| stage.peer).collect()
     }
 
+    /// Removes the stages of a node or worker that has left.
+    pub fn remove_host(&mut self, key: PeerKey) -> Vec<Stage> {
+        match self.hosts.remove(&key) {
+            true => self.remove(|stage| stage.holder == key),
+            false => Vec::new(),
+        }
+    }
+
     /// Removes the stages that satisfy `predicate` without stopping them.
-    pub fn remove(&mut self, predicate: impl Fn(&Stage) -> bool) -> Vec<Stage> {
+    fn remove(&mut self, predicate: impl Fn(&Stage) -> bool) -> Vec<Stage> {
         let removed = Vec::from_iter(self.stages.extract_if(.., |stage| predicate(stage)));
         for stage in &removed {
             for &(region, cells) in &stage.cells {
