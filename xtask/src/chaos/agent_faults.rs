@@ -128,8 +128,8 @@ pub fn run_agent(cluster: &Cluster, host: &Host, rng: &mut StdRng) -> anyhow::Re
             }
             Fault::FullDisk => {
                 let _fault = begin_fault("agent_disk_full");
-                // This fails if the content grows meanwhile.
-                let _ = disk.shrink(0);
+                // This fails if the content grows meanwhile. A size of 0 would mean no limit.
+                let _ = disk.shrink(1);
                 cluster.wait_during_fault(rng, 0.0)?;
                 disk.resize(DISK_BYTES)?;
             }

@@ -188,19 +188,16 @@ impl Agent {
         if (self.0.avoided_until.lock()).is_some_and(|time| Instant::now() < time) {
             return None;
         }
-        let result = self.find_socket().await.and_then(|socket| {
-            let config = cep_messages::encode(&self.0.config);
-            let frame = cep_transport::encode_frame(&AgentHello { service, config }, 0);
-            // The buffer of a new socket takes it.
-            (socket.as_ref()).map_or(Ok(()), |mut socket| {
-                io::Write::write_all(&mut socket, &frame)
-            })?;
-            Ok(socket)
-        });
-        result.unwrap_or_else(|error| {
-            self.avoid(error);
-            None
-        })
+        let result = self.find_socket().await;
+        let socket = result.map_err(|error| self.avoid(error)).ok()??;
+        let config = cep_messages::encode(&self.0.config);
+        let frame = cep_transport::encode_frame(&AgentHello { service, config }, 0);
+        // The buffer of a new socket takes it, unless the agent has just ended. The caller then reads the
+        // end of the connection, and tries its successor.
+        if io::Write::write_all(&mut &socket, &frame).is_err() {
+            let _ = socket.shutdown(std::net::Shutdown::Both);
+        }
+        Some(socket)
     }
 
     async fn find_socket(&self) -> io::Result<Option<UnixStream>> {
