@@ -59,8 +59,32 @@ The mean wait of `disjoint`, whose requests are equal (seeds 1 to 3; before: mak
 It costs 1.2% of that makespan. On seeds 801 to 840 of the family, both changes together move the geometric mean over the floor from 1.263 to 1.264, the
 median from 1.18 to 1.15, the p90 from 1.63 to 1.71, and the mean wait from 8.81 to 8.41 s.
 
+## Real processes
+
+`bench/python/fairness.py --duration 8`: two holders of 25 MB/s, and a long job of 16 workers. One run each, four clusters at a time on 8 reserved cores of a busy
+machine. The times of `cep get` include its start. The limit is 1.5 times the time at a fair share, plus 0.2 s, or 2.2 s with a fault. Seconds:
+
+| Request | Fault | Count | p50 | p99 | Maximum | Limit | Long job's loss |
+|---|---|---|---|---|---|---|---|
+| `cep get`, 64 KiB | | 147 | 0.027 | 0.052 | 0.110 | 0.204 | +0.6% |
+| 1 MiB | | 119 | 0.058 | 0.108 | 0.467 | 0.263 | +2.2% |
+| 20 MB | | 16 | 0.83 | 1.12 | 1.12 | 1.40 | -1.9% |
+| 1 MiB, another job of the same credential | | 122 | 0.058 | 0.079 | 0.371 | 0.263 | -2.2% |
+| 1 MiB, the same job | | 116 | 0.060 | 0.122 | 0.412 | 0.263 | -4.2% |
+| 1 MiB | Leader killed; paused | 109; 108 | 0.06 | 0.09; 0.35 | 1.01; 1.10 | 2.26 | |
+| 1 MiB | Holder killed; paused | 172; 140 | 0.10 | 0.15; 0.20 | 0.28; **2.84** | 2.33 | |
+| Direct read, 1 MiB (a) | | 113 | 0.063 | 0.121 | 0.551 | 0.263 | **+8.0%** |
+| The same (a) | Each of the four | 110 to 312 | 0.06 | 0.09 to 0.27 | 0.45 | 2.26 | |
+
+(a) An earlier commit, without reserved cores, at a load average of 100.
+
+Two jobs without a common node changed each other's time by -5.2% to +3.4% in five runs on reserved cores, and by up to +14% without. Three further runs of 1 MiB had maxima
+of 0.10, 0.18 and 0.35 s. That last one was the final request, during which the benchmark's own threads compare the long job's outputs. The other maxima were not traced.
+
 ## What remains
 
+- The `cep get` that meets a paused holder took 2.84 s in both runs, which suggests a timer. It is under 1% of the requests only because they run one at a time.
+- The fair queue of a disk has a unit test, but no measurement on a real disk. The mean wait of `disjoint` was measured only in the model.
 - A receiver reports no rate in its first 250 ms, so a short request is planned at the prior, which a long job at saturated holders makes low.
 - A receiver's own link and a location's link are shared by TCP, per connection. So are a source's memory for responses (first come, first served),
   uncached reads that bypass the disk queue, and the slots of a throttled node (by credential only).
