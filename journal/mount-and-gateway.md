@@ -53,3 +53,30 @@ The client reports a loss after about 22 s, so two waits in a row miss the 30 s.
 | The modification time comes from the digest | With a constant time, `rsync` skips a changed file of equal length |
 | Own S3 code on hyper, about 600 lines | `s3s` 0.14 has 151,000 lines and 44 direct dependencies, and CI builds the workspace four times. Its build was not timed. Only `fuser` and `memoffset` are new in `Cargo.lock` |
 | A long read-ahead is a stream; one below 8 MiB is direct reads of 1 MiB | Only scheduled requests relay, but each costs a Raft commit |
+
+## Speed
+
+All figures are from a machine with a load average of 75 to 160, most from `bench/file_tree/run.py`. They need a repetition on an idle one.
+
+| Change | Before | After |
+|---|---|---|
+| Runs below 8 MiB read ahead by half their length, in place of 0.75 below 4 MiB. Bytes of `ncks` 4.9.3 through the mount | 129 MB | 102 MB |
+| Batches across small files. `tar` of 5,000 files | 7.7 s | 0.7 s |
+| Pieces that take 0.5 s. Copies sent at 200 kB/s to reads of 8 KiB | 2.09 | 1.02 |
+| The same, worst of six combinations from 30 kB/s to 1 MB/s | 2.09 | 1.34 |
+| Runs up to 96 KiB read ahead by twice their length | | No gain above the noise |
+
+What stands in the way:
+
+- **`ncks` on NetCDF-3 takes 1.6 to 1.7 times nginx's time** (NetCDF-4: 1.1 to 1.2). A read that misses takes 0.55 ms, by `strace -T`. For each
+  file, NetCDF 4.9.3 makes 13 such probes for an HDF5 signature, and reads 4 MiB in 11 ms; nginx's clients do neither. Through the gateway, the
+  first six requests of a run each miss. The next step is the thread wake-ups of a direct read.
+- **4 GiB in order:** the mount had 80% of the rate of `cep get`, and the gateway 1.36 times that of nginx with TLS. A later run on contended
+  cores gave 68% and 1.37. They use 10.7 and 12.0 CPU seconds with their readers, and `cep get` 8.2.
+- **32 mounts on one hot region,** with rate limits in place of links: 1.26 and 1.39 times the floor, with 1.8 and 1.9 copies, on 8 reserved cores
+  at the first commit. The last commit gave 2.0 to 3.6 times, with 2.4 to 4.1 copies, on saturated cores. Whether the load or a change is the cause
+  is not known. Each stage of a read-ahead is a request of its own, so hosts that drift apart stop relaying to each other.
+- **Memory:** 32 files of 200 MiB at once peak at 1.77 GB with `--memory 1GiB`, and at 1.38 GB with `MALLOC_ARENA_MAX=1`.
+- A cached read of 4 KiB takes 20 to 30 µs. A directory of 200,000 files is listed in 1.7 s, with 57 MB.
+
+Not tested: a mount without root, kernels before 6.6, and DuckDB's `httpfs`, which is a separate download.
