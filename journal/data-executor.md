@@ -111,6 +111,11 @@ One run each on the idle machine: the ratio to the bound, and CPU seconds per GB
 | `mixed`, `small` | 1.156; 41.4, 31.5 | 1.155; 36.9, 25.7 | 11.5, 4.6 |
 | `hotspot`, `fast` | 1.754; 11.5, 9.9 | 1.557; 9.0, 7.3 | 7.5, 6.5 |
 
+A second idle run, of the final design, had these figures for d4e35c2 and now. To tmpfs: 2.24, 1.55 and 1.52, 2.30. To ext4: 2.26, 1.57 and 1.40, 2.55, where the
+prototype took 2.15. `Client::read`: 1.29 and 2.69 GB/s. A pipe: 1.40 and 1.50 GB/s. 8 workers: 3.37 and 2.67 s/GB. `basins`: 1.240; 63.6 and 1.251; 54.6. `mixed`: 1.147; 43.5 and
+1.158; 38.2. **`hotspot` at `fast` had the ratio 1.755,** or 1.48 times the time of `control`, against 1.557 in the first run. The cause is unknown: the relay's two changes, those of
+the planner, or noise. With 12 workers on the loaded machine, the ratios were 1.09 and 1.06 before those changes, and 1.07 and 1.13 after them.
+
 - **A fast worker** is limited by CPU time: verification 21%, new pages 15%, the copies of rustls 10%, the socket 8%, the write 8%, AES 7%.
   Twice the old rate needs about 1.15 s/GB, so the copies in user space would have to go. That needs decryption in place, which rustls does not offer.
 - **A relay** costs the sum of a worker and a holder. Even the prototype's two ends would reach only 0.57 of the old cost.
