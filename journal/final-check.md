@@ -22,8 +22,8 @@ blocks. A forked child that shares a descriptor either does nothing, or causes a
 
 Each block has its own *evidence*: the monitor, a checksum, or neither. Any doubt leads to the Merkle tree, which alone finds the damaged groups.
 
-A tree opens its files per write, so its own process may close them. A change by another thread of the embedding program is therefore noticed
-only in a single file, and there not if it truncates by path. Files below 8 MiB have no mark: each keeps an event in a queue of 16,384, and a
+Events name the process, and a thread only with `CAP_SYS_ADMIN`, so a write by another thread of an embedding program looks like the worker's.
+Only `cep get` therefore has a monitor ([review](review-data-path.md)). A file with several links has none either. Files below 8 MiB have no mark: each keeps an event in a queue of 16,384, and a
 mark on their directory would miss writes through a hard link.
 
 ## Gain

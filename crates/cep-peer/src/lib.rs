@@ -32,7 +32,7 @@ pub use transfer::{
     StreamReader, Summary, Transfer, TransferEvent, UnavailableRange, UnavailableRanges,
 };
 
-/// The parts with which a node or an agent pulls. Not a stable API.
+/// The parts with which a node, an agent or `cep get` pulls. Not a stable API.
 #[doc(hidden)]
 pub mod internal {
     pub use crate::agent::protocol as agent_protocol;
@@ -40,5 +40,5 @@ pub mod internal {
     pub use crate::pool::{FetchCounts, Lane, Pool, Refusal, Replicas, Response};
     pub use crate::pull::Receiver;
     pub use crate::source::select_read_ahead;
-    pub use crate::transfer::{Attachment, AttachmentEvent, Holders, Stages};
+    pub use crate::transfer::{Attachment, AttachmentEvent, Holders, Stages, enable_write_monitor};
 }

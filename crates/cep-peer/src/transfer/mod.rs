@@ -30,6 +30,7 @@ pub use attachment::{Attachment, AttachmentEvent};
 pub use holders::Holders;
 pub use request::{Destination, Query, ResolvedQuery};
 pub use stages::Stages;
+pub use startup::enable_write_monitor;
 pub use stream::{StreamOptions, StreamReader};
 pub use summary::{LossReport, Summary, TransferEvent};
 pub use unavailable::{UnavailableRange, UnavailableRanges};

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cep_core::monitor::SUSPICION_TIMEOUT;
@@ -35,6 +36,14 @@ use crate::pull::Receiver;
 const PARALLEL_REQUEST_BYTES: u64 = 128 << 20;
 /// How long a rerun on a complete output waits for the cluster before it only verifies it.
 const RERUN_TIMEOUT: Duration = Duration::from_secs(3);
+
+static USES_WRITE_MONITOR: AtomicBool = AtomicBool::new(false);
+
+/// Lets later downloads of this process skip reading a large payload again if no other process has
+/// written to it. Only `cep get` calls this: a write by any of its own threads then goes undetected.
+pub fn enable_write_monitor() {
+    USES_WRITE_MONITOR.store(true, Ordering::Relaxed);
+}
 
 /// A transfer whose request is valid.
 pub(super) struct Started {
@@ -334,7 +343,8 @@ fn lock_output(
     owner: &str,
     cancellation: Cancellation,
 ) -> Result<LockedOutput, Error> {
-    let lock = OutputLock::acquire_cancellable(path, overwrite, cancellation)?;
+    let lock = OutputLock::acquire_cancellable(path, overwrite, cancellation)?
+        .with_write_monitor(USES_WRITE_MONITOR.load(Ordering::Relaxed));
     let previous = lock
         .get_finished_request()
         .filter(|stored| stored.key == key)

@@ -180,7 +180,7 @@ impl WorkerStore {
         }
         paths.cancellation.check_active()?;
         lock.check_token()?;
-        Ok(Self::open_payload(&paths, &request, output)?.attach(lock, request))
+        Ok(Self::open_payload(&lock, &request, output)?.attach(lock, request))
     }
 
     /// Returns whether an interrupted `overwrite` has set the state of `request` aside.
@@ -294,12 +294,16 @@ impl WorkerStore {
 
     /// Opens or creates the payload and the journal.
     fn open_payload(
-        paths: &StatePaths,
+        lock: &OutputLock,
         request: &StoredRequest,
         output: Option<Payload>,
     ) -> Result<Self, StoreError> {
+        let paths = &lock.paths;
         let has_payload = get_metadata(&paths.payload)?.is_some();
-        let payload = Payload::open_for_update(&paths.payload, request)?;
+        let mut payload = Payload::open_for_update(&paths.payload, request)?;
+        if lock.uses_write_monitor {
+            payload.start_monitor();
+        }
         let journal_file = open_for_update(&paths.journal)?;
         let mut store = Self::replay(paths, request, payload, &journal_file)?;
         let unverified = store.unverified.get_mut();

@@ -41,17 +41,17 @@ impl PackedPayload {
     pub fn open_for_update(path: &Path, length: u64) -> Result<Self, StoreError> {
         let file = open_for_update(path)?;
         file.set_len(length).context("resize", path)?;
-        let huge_pages = prepare_file(&file, length);
-        let monitor = (length >= MIN_MONITORED_BYTES)
-            .then(|| WriteMonitor::start(OwnAccess::OneDescriptor))
-            .flatten();
         Ok(Self {
-            huge_pages,
-            monitor: monitor.filter(|monitor| monitor.add_file(&file)),
-            file,
-            path: path.to_owned(),
-            length,
+            huge_pages: prepare_file(&file, length),
+            ..Self::new(file, path.to_owned(), length)
         })
+    }
+
+    pub fn start_monitor(&mut self) {
+        if self.length >= MIN_MONITORED_BYTES {
+            let monitor = WriteMonitor::start(OwnAccess::OneDescriptor);
+            self.monitor = monitor.filter(|monitor| monitor.add_file(&self.file));
+        }
     }
 
     pub fn is_monitored(&self) -> bool {

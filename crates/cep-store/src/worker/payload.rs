@@ -46,12 +46,20 @@ impl Payload {
             return PackedPayload::open_for_update(path, length).map(Self::Packed);
         }
         std::fs::create_dir_all(path).context("create", path)?;
-        let mut payload = Self::open_for_reading(path, request)?;
-        if let Self::Tree(tree) = &mut payload {
+        let payload = Self::open_for_reading(path, request)?;
+        if let Self::Tree(tree) = &payload {
             tree.remove_unexpected_entries()?;
-            tree.start_monitor();
         }
         Ok(payload)
+    }
+
+    /// Starts the write monitor of large files, where that is possible.
+    pub fn start_monitor(&mut self) {
+        match self {
+            Self::Memory(_) | Self::Window(_) | Self::Partial(_) => {}
+            Self::Packed(packed) => packed.start_monitor(),
+            Self::Tree(tree) => tree.start_monitor(),
+        }
     }
 
     pub fn open_for_reading(path: &Path, request: &StoredRequest) -> Result<Self, StoreError> {

@@ -194,6 +194,7 @@ pub struct OutputLock {
     pub(super) has_trailing_slash: bool,
     /// Whether the complete output gets an index.
     pub(super) has_index: bool,
+    pub(super) uses_write_monitor: bool,
     pub(super) stored_request: Option<StoredRequest>,
     /// `None` until this run changes the payload.
     pub(super) token: Option<WriterToken>,
@@ -245,6 +246,7 @@ impl OutputLock {
             overwrite,
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
             has_index: false,
+            uses_write_monitor: false,
             stored_request: None,
             token: None,
             has_displaced_writer: false,
@@ -266,6 +268,13 @@ impl OutputLock {
     /// Sets whether the complete output gets an index, which is written before the lock is released.
     pub fn with_index(mut self, has_index: bool) -> Self {
         self.has_index = has_index;
+        self
+    }
+
+    /// Sets whether the final check may skip large files that no other process has written to. That
+    /// is right only if no code of this process but the store writes to the payload.
+    pub fn with_write_monitor(mut self, uses_write_monitor: bool) -> Self {
+        self.uses_write_monitor = uses_write_monitor;
         self
     }
 

@@ -4,6 +4,9 @@
 //! `close` or `munmap` of each writable `open`. A write through a mapping has no event of its own,
 //! but its writer has either closed the file or still has it open, which a lease reveals.
 //!
+//! Events name a thread only for a privileged reader, so all writes of this process count as the
+//! store's. A program that embeds the client therefore has no monitor.
+//!
 //! Linux merges equal events, so the queue needs no reader until the final check. Nothing waits for
 //! this process, and it gets no signal. See `journal/final-check.md`.
 
@@ -11,6 +14,7 @@ use std::fs::File;
 use std::io::{ErrorKind, Read};
 use std::mem::offset_of;
 use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use libc::{FAN_ATTRIB, FAN_CLOSE_WRITE, FAN_DELETE_SELF, FAN_MODIFY, FAN_MOVE_SELF};
@@ -58,15 +62,17 @@ impl WriteMonitor {
     }
 
     /// Monitors `file` from now on. Returns false if that fails, or if its bytes can change without
-    /// this kernel's knowledge, as on a file server or below an overlay.
+    /// this kernel's knowledge, as on a file server or below an overlay. Also returns false for a file
+    /// with several links, since the store's write to one name would change another.
     #[expect(unsafe_code, reason = "no safe binding has fanotify")]
     pub fn add_file(&self, file: &File) -> bool {
-        let is_local = is_local_filesystem(file);
-        let (group, file, path) = (self.events.as_raw_fd(), file.as_raw_fd(), std::ptr::null());
-        // SAFETY: with a null path, the call marks the open file.
-        is_local
-            && unsafe { libc::fanotify_mark(group, libc::FAN_MARK_ADD, EVENT_MASK, file, path) }
+        let (group, target, path) = (self.events.as_raw_fd(), file.as_raw_fd(), std::ptr::null());
+        is_local_filesystem(file)
+            // SAFETY: with a null path, the call marks the open file.
+            && unsafe { libc::fanotify_mark(group, libc::FAN_MARK_ADD, EVENT_MASK, target, path) }
                 == 0
+            // A later link has an event.
+            && file.metadata().is_ok_and(|metadata| metadata.nlink() == 1)
     }
 
     /// Returns whether another program has ever changed, moved or closed for writing a monitored

@@ -1,11 +1,14 @@
 //! No output has bytes that another program has written to the payload.
 
+use std::ffi::CString;
 use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::Command;
 
-use cep_store::worker::{OutputForm, StoreError, WorkerStore};
+use cep_layout::RangeSet;
+use cep_store::worker::{OutputForm, OutputLock, StoreError, WorkerStore};
 
 use crate::fixture::*;
 
@@ -106,18 +109,31 @@ fn tree_with_another_entry_is_not_delivered() {
 /// Exceeds the size from which a file has a write monitor.
 const LARGE_FILE_BYTES: u64 = 9 << 20;
 
+fn list_large_extents() -> Vec<RangeSet> {
+    let starts = (0..LARGE_FILE_BYTES).step_by(1 << 18);
+    Vec::from_iter(starts.map(|start| (start..start + (1 << 18)).into()))
+}
+
+/// Opens the store as `cep get` does.
+fn open_monitored(output: &Output, version: &Version) -> WorkerStore {
+    let lock = OutputLock::acquire(&output.path, false).unwrap();
+    let store = output.open_locked(&version.select(None), lock.with_write_monitor(true));
+    store.unwrap()
+}
+
 /// Calls `test` for each form with a complete store of one large file, and that file's path.
-fn run_with_large_file(test: impl Fn(&Version, &Output, WorkerStore, &Path)) {
-    let segments = (0..LARGE_FILE_BYTES).step_by(1 << 18);
-    let segments = segments.map(|start| (start..start + (1 << 18)).into());
-    let version = Version::generate(1, &[("a", segments.collect())]);
+fn run_with_large_file(
+    open_store: fn(&Output, &Version) -> WorkerStore,
+    test: impl Fn(&Version, &Output, WorkerStore, &Path),
+) {
+    let version = Version::generate(1, &[("a", list_large_extents())]);
     let strip_prefix = String::new();
     for (form, name) in [
         (OutputForm::Packed, "payload"),
         (OutputForm::Tree { strip_prefix }, "payload/a"),
     ] {
         let output = Output::new(form);
-        let store = output.open(&version.select(None));
+        let store = open_store(&output, &version);
         pull_missing(&store, &version);
         test(&version, &output, store, &output.get_state_path(name));
     }
@@ -139,7 +155,7 @@ fn each_way_to_change_a_large_file_is_detected() {
     );
     let truncated = format!("truncate -s -5 $0 && truncate -s {LARGE_FILE_BYTES} $0");
     for script in [OVERWRITE, &linked, &truncated] {
-        run_with_large_file(|version, output, store, path| {
+        run_with_large_file(open_monitored, |version, output, store, path| {
             run_shell(script, path);
 
             assert!(matches!(store.finish(), Err(StoreError::Incomplete { .. })));
@@ -154,9 +170,9 @@ fn each_way_to_change_a_large_file_is_detected() {
 
 #[test]
 fn change_after_the_verification_of_a_resumed_large_file_is_detected() {
-    run_with_large_file(|version, output, store, path| {
+    run_with_large_file(open_monitored, |version, output, store, path| {
         drop(store);
-        let store = output.open(&version.select(None));
+        let store = open_monitored(output, version);
         assert_eq!(resume(&store), LARGE_FILE_BYTES);
         run_shell(OVERWRITE, path);
 
@@ -167,7 +183,7 @@ fn change_after_the_verification_of_a_resumed_large_file_is_detected() {
 /// Like a writable mapping, such a write has no event of another process.
 #[test]
 fn write_through_a_descriptor_that_stays_open_is_detected() {
-    run_with_large_file(|_, _, store, path| {
+    run_with_large_file(open_monitored, |_, _, store, path| {
         let file = File::options().write(true).open(path).unwrap();
         file.write_all_at(b"modified", 70_000).unwrap();
 
@@ -177,7 +193,7 @@ fn write_through_a_descriptor_that_stays_open_is_detected() {
 
 #[test]
 fn large_file_that_replaces_the_written_one_is_not_delivered() {
-    run_with_large_file(|_, output, store, path| {
+    run_with_large_file(open_monitored, |_, output, store, path| {
         run_shell(
             &format!("truncate -s {LARGE_FILE_BYTES} $0.new && mv $0.new $0"),
             path,
@@ -190,7 +206,7 @@ fn large_file_that_replaces_the_written_one_is_not_delivered() {
 
 #[test]
 fn large_file_opens_without_waiting_for_its_worker() {
-    run_with_large_file(|version, output, store, path| {
+    run_with_large_file(open_monitored, |version, output, store, path| {
         let mut options = File::options();
         options.read(true).custom_flags(libc::O_NONBLOCK);
         drop(options.open(path).unwrap());
@@ -198,4 +214,49 @@ fn large_file_opens_without_waiting_for_its_worker() {
         store.finish().unwrap();
         assert!(read_first_file(output, version) == version.get_content(0));
     });
+}
+
+#[test]
+fn change_by_the_embedding_program_is_detected() {
+    let overwrite = |path: &Path| {
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"modified", 70_000).unwrap();
+    };
+    let truncate = |path: &Path| {
+        let path = CString::new(path.as_os_str().as_bytes()).unwrap();
+        for length in [70_000, LARGE_FILE_BYTES as libc::off_t] {
+            #[expect(unsafe_code, reason = "no safe binding truncates by path")]
+            // SAFETY: `path` ends with a null byte.
+            let status = unsafe { libc::truncate(path.as_ptr(), length) };
+            assert_eq!(status, 0);
+        }
+    };
+    let open_default = |output: &Output, version: &Version| output.open(&version.select(None));
+    for change in [truncate, overwrite] {
+        run_with_large_file(open_default, |version, output, store, path| {
+            change(path);
+
+            assert!(matches!(store.finish(), Err(StoreError::Incomplete { .. })));
+            complete(&store, version);
+            assert!(read_first_file(output, version) == version.get_content(0));
+        });
+    }
+}
+
+/// A deduplication tool links files whose received parts are equal.
+#[test]
+fn large_files_that_share_an_inode_are_not_delivered() {
+    let version = Version::generate(1, &["a", "b"].map(|name| (name, list_large_extents())));
+    let strip_prefix = String::new();
+    let output = Output::new(OutputForm::Tree { strip_prefix });
+    drop(output.open(&version.select(None)));
+    run_shell(
+        "touch $0/a && ln $0/a $0/b",
+        &output.get_state_path("payload"),
+    );
+    let store = open_monitored(&output, &version);
+    pull_missing(&store, &version);
+
+    assert!(matches!(store.finish(), Err(StoreError::Incomplete { .. })));
+    assert!(!output.path.exists());
 }

@@ -121,6 +121,7 @@ impl Cli {
         }
         match self.command {
             Command::Get(arguments) => {
+                cep_peer::internal::enable_write_monitor();
                 return run_transfer_client(|runtime| get::run(arguments, config, runtime));
             }
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
