@@ -36,3 +36,27 @@ could not relay after the tasks have exited.
 | What the planner sees | One receiver per group, whose selection never changes. A group that grows is replaced | A selection that grows in place: every index of the planner assumes a fixed one. One receiver per version for all of it: relays and stages are chosen by demand |
 | Which tasks form a group | Those that overlap, and similar ones that start together | Only those that overlap. With 128 tasks of `mixed`, a host then had about 55 receivers. On 100 hosts the leader's thread was saturated, and the job was no faster than without agents |
 | Files of the cache on disk | Unnamed, verified when loaded | Named ones would survive a restart, but need an owner, a lock, a format and a clean-up after a killed job |
+
+## Measurements
+
+All are single runs on cores that other work shared, so only large differences count.
+
+`bench/one_host.py --tasks 32 --file-mib 1024` on 8 cores: makespan, CPU seconds per GB, and copies on the link.
+
+| Case | Agent | No agent | nginx cache | Local copy |
+|---|---|---|---|---|
+| `together` | 1.12 s, 2.3, 1.00 | 0.99 s, 4.2, 1.16 | 0.96 s, 2.5, 1.02 | 0.23 s, 1.0 |
+| `staggered` | 1.56 s, 3.5, 1.00 | 1.41 s, 2.6, 2.01 | 1.28 s, 2.2, 1.02 | 1.27 s, 0.8 |
+| `disjoint`, 2 GiB | 1.95 s, 4.7 | 1.13 s, 2.5 | | 0.9 |
+| `single`, 2 GiB | 1.21 s, 2.8 | 0.91 s, 1.7 | | |
+| `streams`, 2 GiB | 1.27 s, 3.4 | 1.44 s, 4.4 | | 0.9 |
+
+- A cached read of 4 KiB from Python takes 68 µs, and a direct one over loopback 265 µs. The first read through the agent takes 600 µs.
+- Two hosts of `mixed --scale site-10`, with 128 tasks each: one receiver per host after 0.4 s, and 1.05 times the floor.
+
+## What stands in the way
+
+- Bytes that only one task needs cost more than without an agent: a copy into the cache, and one through the socket. The first touch of
+  the cache's memory adds up to 2 s per GB on a virtual machine that returns free pages to its hypervisor.
+- A stream copies each byte twice more in its task, into its window and out of it.
+- A task that has left its agent does not return, so the loss of a sole holder makes all its readers peers again.
