@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cep_core::monitor::CHECK_INTERVAL;
-use cep_core::worker::{Demand, Stall, StallReason, Worker};
+use cep_core::worker::{Demand, Stall, Worker};
 use cep_layout::{PeerId, RangeSet};
 use cep_messages::session::{AgentRegistration, Registration};
 use cep_messages::share::Share;
@@ -47,7 +47,6 @@ pub(crate) struct Group {
     is_intact: AtomicBool,
     /// Cancelled under the lock of `tasks`.
     pub(super) retirement: CancellationToken,
-    status: Mutex<Arc<GroupStatus>>,
 }
 
 pub(crate) struct GroupStatus {
@@ -61,11 +60,6 @@ impl Group {
         replacement_delay: Duration,
         group_changed: Arc<Notify>,
     ) -> Arc<Self> {
-        let (reason, nodes) = (StallReason::Queued, Vec::new());
-        let status = GroupStatus {
-            unsupported: RangeSet::new(),
-            stall: Stall { reason, nodes },
-        };
         Arc::new(Self {
             footprint,
             peer: AgentRegistration::derive_peer(rand::random()),
@@ -77,7 +71,6 @@ impl Group {
             has_lost_task: AtomicBool::new(false),
             is_intact: AtomicBool::new(true),
             retirement: CancellationToken::new(),
-            status: Mutex::new(Arc::new(status)),
         })
     }
 
@@ -135,10 +128,6 @@ impl Group {
         if tasks.is_empty() {
             self.retirement.cancel();
         }
-    }
-
-    pub fn get_status(&self) -> Arc<GroupStatus> {
-        self.status.lock().clone()
     }
 
     /// Pulls and relays until the group is retired, or its session has ended.
@@ -362,7 +351,8 @@ impl GroupReceiver {
                 unsupported: worker.get_unsupported(),
                 stall: worker.describe_stall(),
             };
-            *self.group.status.lock() = Arc::new(receiver.inspect(describe));
+            let status = Arc::new(receiver.inspect(describe));
+            (self.group.list_tasks().iter()).for_each(|task| task.set_status(status.clone()));
         } else if !self.is_relay || receiver.get_idle_duration() >= RELAY_TIMEOUT {
             self.group.retire_if_idle();
         }

@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Host;
 use crate::subscription::Subscription;
-pub(crate) use group::Group;
+pub(crate) use group::{Group, GroupStatus};
 use layouts::Footprint;
 
 /// The bounds of the time from the start of a group to its replacement.

@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Host;
 use crate::cache::{Block, Observer};
 use crate::credentials::Credential;
-use crate::receivers::Group;
+use crate::receivers::{Group, GroupStatus};
 use queue::{Batch, Queue};
 pub(crate) use sender::send_blocks;
 
@@ -83,6 +83,8 @@ struct State {
     /// Set when the backlog reaches the share, until it has fallen to half of that.
     is_saturated: bool,
     group: Weak<Group>,
+    /// The last status of any of its groups. A new group has none at first.
+    status: Option<Arc<GroupStatus>>,
 }
 
 /// What one task wants its receiver to pull.
@@ -213,6 +215,10 @@ impl Subscription {
         self.state.lock().group = Arc::downgrade(group);
     }
 
+    pub fn set_status(&self, status: Arc<GroupStatus>) {
+        self.state.lock().status = Some(status);
+    }
+
     /// Returns whether `group` is the one that pulls for it.
     pub fn is_in_group(&self, group: &Group) -> bool {
         std::ptr::eq(self.state.lock().group.as_ptr(), group)
@@ -331,9 +337,8 @@ impl Subscription {
     }
 
     fn get_status(&self, token: u128) -> Status {
-        let group = self.state.lock().group.upgrade();
-        let status = group.as_ref().map(|group| group.get_status());
         let state = self.state.lock();
+        let (group, status) = (state.group.upgrade(), &state.status);
         let unsupported = status.iter().flat_map(|status| &status.unsupported);
         let missing = unsupported
             .flat_map(|range| cep_core::worker::clip_positions(&state.queue.missing, range));

@@ -32,6 +32,8 @@ pub(super) struct HolderState {
     pub heard_at: Option<Duration>,
     /// Its last heartbeat or reply shows that it runs until this time.
     pub alive_until: Duration,
+    /// The real time of the last [`Self::share_trust`], and the earliest end of trust since its last gap.
+    shared_trust: Option<(Duration, Duration)>,
     /// The oldest unanswered attempt, and whether only strong evidence answers it.
     pub pending_since: Option<Duration>,
     has_failed: bool,
@@ -58,6 +60,14 @@ pub(super) struct HolderState {
 impl HolderState {
     pub fn add_attempt(&mut self, time: Duration) {
         self.pending_since.get_or_insert(time);
+    }
+
+    /// Returns the earliest `trusted_until` among the watches that have queried its liveness without a gap.
+    pub fn share_trust(&mut self, now: Duration, trusted_until: Duration) -> Duration {
+        let previous = (self.shared_trust).filter(|&(used_at, _)| now < used_at + QUERY_INTERVAL);
+        let earliest = previous.map_or(trusted_until, |(_, until)| until.min(trusted_until));
+        self.shared_trust = Some((now, earliest));
+        earliest
     }
 
     /// Records a reply, which answers no pull unless it `is_answer`. A path can pass small messages

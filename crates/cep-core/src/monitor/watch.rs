@@ -134,6 +134,8 @@ pub struct AvailabilityWatch {
     first_update_at: Option<Duration>,
     /// The running time until which a holder needs no sign of life.
     trusted_until: Duration,
+    /// Whether that time ends with the one of an earlier watch of the same holder.
+    shares_trust: bool,
     /// The unsupported and the `recovered` positions, by the running time of their report, in
     /// ascending order.
     report_times: Vec<(Duration, RangeSet)>,
@@ -203,6 +205,11 @@ impl AvailabilityWatch {
         (self.started_at, self.credit) = (now, credit);
     }
 
+    /// Continues the watches that it may have replaced, so that a series of short ones also suspects a holder.
+    pub fn share_trust(&mut self) {
+        self.shares_trust = true;
+    }
+
     pub fn get_verdict(&self) -> &Verdict {
         &self.verdict
     }
@@ -263,14 +270,18 @@ impl AvailabilityWatch {
             let is_new = |&(found_at, _): &_| Some(found_at) >= self.first_update_at;
             successors.extend(state.successor.filter(is_new).map(|(_, id)| (id, node)));
             (state.lists.entry(self.version)).and_modify(|list| list.used_at = time);
+            let trusted_until = match self.shares_trust && waited >= QUERY_INTERVAL {
+                true => state.share_trust(now, self.trusted_until),
+                false => self.trusted_until,
+            };
             let list = state.lists.get(&self.version);
             let is_silent = state.is_overdue(time)
                 || holder.is_presumed && list.is_none_or(|list| list.valid_at.is_none())
-                || time >= state.alive_until.max(self.trusted_until)
+                || time >= state.alive_until.max(trusted_until)
                 || (holder.cut_off_at).is_some_and(|since| time >= since + SUSPICION_TIMEOUT);
             // A leader's timeout starts again with each leader, and a lease does not.
             let is_unrenewed =
-                time + SUSPICION_TIMEOUT >= state.leased_until && time >= self.trusted_until;
+                time + SUSPICION_TIMEOUT >= state.leased_until && time >= trusted_until;
             holder.is_queued = queued.is_some();
             // A throttle ends an earlier suspicion only together with a sign of life.
             holder.is_silent =

@@ -37,6 +37,7 @@ pub(super) struct DemandState {
 impl Worker {
     /// Makes this the receiver of an agent, or replaces its demand.
     pub fn set_demand(&mut self, demand: Demand) {
+        self.watch.share_trust();
         let (state, coverage) = (self.demand.get_or_insert_default(), &mut self.coverage);
         let unneeded = coverage.get_missing().subtract(&demand.needed);
         let restored = (demand.needed.iter()).flat_map(|range| clip(&state.dormant, range));
