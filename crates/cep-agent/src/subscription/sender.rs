@@ -31,6 +31,8 @@ const MIN_SHARED_LEAF_COUNT: u64 = (128 << 10) / LEAF_BYTES;
 /// to the limit. On a slow link, a task's CPU time is proportional to its wake-ups.
 const DELAY_DIVISOR: u32 = 64;
 const MAX_DELAY: Duration = Duration::from_millis(200);
+/// How long a blocked write may refer to the memory of the cache.
+const SHARED_WRITE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A task with a download limit gets this many frames per second.
 const LIMITED_FRAME_RATE: u64 = 10;
 
@@ -76,19 +78,28 @@ impl Subscription {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            let mut slices = Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)));
-            let mut slices = &mut slices[..];
-            while !slices.is_empty() {
-                let written_bytes = socket.write_vectored(slices).await?;
-                IoSlice::advance_slices(&mut slices, written_bytes);
-            }
-            drop(parts);
+            write_frame(socket, parts).await?;
             let delay = MAX_DELAY.min(self.started_at.elapsed() / DELAY_DIVISOR);
             if !has_more && byte_count < FULL_FRAME_BYTES && delay >= Duration::from_millis(1) {
                 let _ = timeout(delay, self.is_urgent.notified()).await;
             }
         }
     }
+}
+
+/// Writes `parts`. They keep whole slabs in memory, so their rest is copied if the task does not read.
+async fn write_frame(socket: &mut UnixStream, parts: Vec<Bytes>) -> std::io::Result<()> {
+    let mut slices = Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)));
+    let mut slices = &mut slices[..];
+    while !slices.is_empty() {
+        let Ok(result) = timeout(SHARED_WRITE_TIMEOUT, socket.write_vectored(slices)).await else {
+            let rest = Vec::from_iter(slices.iter().map(|slice| &**slice)).concat();
+            drop(parts);
+            return socket.write_all(&rest).await;
+        };
+        IoSlice::advance_slices(&mut slices, result?);
+    }
+    Ok(())
 }
 
 /// Returns the parts of the frame for `pieces`. Only a large piece refers to the memory of the cache.
