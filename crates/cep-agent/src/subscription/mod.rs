@@ -236,8 +236,13 @@ impl Subscription {
     /// Adds `needed` to the missing positions, and queues their cached blocks. Returns whether it has
     /// become active, and so needs a receiver.
     fn add_needed(self: &Arc<Self>, needed: &RangeSet) -> bool {
-        let was_active = self.is_active();
-        self.state.lock().queue.missing.extend(needed.iter());
+        // Under one lock: a group drops a task as soon as it lacks nothing.
+        let was_active = {
+            let missing = &mut self.state.lock().queue.missing;
+            let was_active = !missing.is_empty();
+            missing.extend(needed.iter());
+            was_active
+        };
         for (segment, range) in needed.iter().flat_map(|range| self.positions.split(range)) {
             let (version, leaves) = (self.layout.version().id, segment.to_leaves(&range).into());
             for block in self
