@@ -1,7 +1,7 @@
 //! Sends the blocks of a client's direct reads to its agent, on one connection.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,15 +13,18 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::protocol::{ReadReply, ReadRequest};
 
-/// The shortest interval between two attempts to connect, unless the first has had replies.
+/// The shortest interval between two attempts to connect.
 const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
+/// The same after a connection on which the agent has sent nothing. It refuses a credential only
+/// after it has waited for a leader, which would delay every read.
+const REFUSAL_INTERVAL: Duration = Duration::from_secs(30);
 
 type ReplySender = oneshot::Sender<(ReadReply, Bytes)>;
 
 pub(crate) struct AgentReads {
     agent: Agent,
     next_id: AtomicU64,
-    /// The last connection, and the time of the last attempt.
+    /// The last connection, and the earliest time of the next attempt.
     connection: tokio::sync::Mutex<(Option<Arc<OpenConnection>>, Option<Instant>)>,
 }
 
@@ -34,6 +37,8 @@ struct Connection {
     writer: Mutex<AgentWriter>,
     /// Notified when the socket has not taken all of the queued requests.
     is_blocked: Notify,
+    /// Whether the agent has sent anything.
+    is_accepted: AtomicBool,
     /// `None` once the connection has ended.
     pending: Mutex<Option<FxHashMap<u64, ReplySender>>>,
 }
@@ -78,16 +83,18 @@ impl AgentReads {
     }
 
     async fn get_connection(&self) -> Option<Arc<OpenConnection>> {
-        let (connection, attempted_at) = &mut *self.connection.lock().await;
-        connection.take_if(|connection| connection.state.pending.lock().is_none());
-        if connection.is_none()
-            && attempted_at.is_none_or(|time| time.elapsed() >= CONNECT_INTERVAL)
-        {
-            *attempted_at = Some(Instant::now());
+        let (connection, retry_at) = &mut *self.connection.lock().await;
+        let ended = connection.take_if(|connection| connection.state.pending.lock().is_none());
+        if ended.is_some_and(|ended| !ended.state.is_accepted.load(Ordering::Relaxed)) {
+            *retry_at = Some(Instant::now() + REFUSAL_INTERVAL);
+        }
+        if connection.is_none() && retry_at.is_none_or(|time| time <= Instant::now()) {
+            *retry_at = Some(Instant::now() + CONNECT_INTERVAL);
             let (reader, writer) = self.agent.connect(AgentService::Reads).await?;
             let state = Arc::new(Connection {
                 writer: Mutex::new(writer),
                 is_blocked: Notify::new(),
+                is_accepted: AtomicBool::new(false),
                 pending: Mutex::new(Some(FxHashMap::default())),
             });
             let task = tokio::spawn(state.clone().run(self.agent.clone(), reader));
@@ -105,6 +112,7 @@ impl Connection {
             while let Some((reply, data)) =
                 agent.read_message::<Option<ReadReply>>(&mut reader).await
             {
+                self.is_accepted.store(true, Ordering::Relaxed);
                 if let Some(reply) = reply
                     && let Some(sender) = self
                         .pending
