@@ -2,6 +2,7 @@
 
 mod admission;
 mod caches;
+mod churn;
 mod cluster;
 mod rates;
 mod routes;
