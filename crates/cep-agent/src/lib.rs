@@ -149,8 +149,14 @@ async fn forget_removed_versions(host: &Host, client: &SchedulerClient) -> Infal
             let reply = client
                 .call_catalog(CatalogCall::GetSegmentRecord { version, segment })
                 .await;
-            if reply.is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-                host.cache.remove_version(version);
+            match reply {
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    host.cache.remove_version(version);
+                }
+                Err(error) if error.kind() != ErrorKind::Retry => {
+                    tracing::warn!("cannot check whether a cached version exists: {error}");
+                }
+                _ => {}
             }
         }
     }

@@ -268,6 +268,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
     let (operation, required_role) = match call {
         CatalogCall::Resolve { .. }
         | CatalogCall::GetRecords { .. }
+        | CatalogCall::GetSegmentRecord { .. }
         | CatalogCall::ListVersions { .. }
         | CatalogCall::ListDirectory { .. } => return Ok(()),
         CatalogCall::StartPublication(_)
@@ -282,7 +283,6 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::SetNodeAddresses { .. }
         | CatalogCall::GetNodeVersions { .. }
         | CatalogCall::FindObsoletePublications { .. }
-        | CatalogCall::GetSegmentRecord { .. }
         | CatalogCall::GetNodeRecords { .. } => ("acting as a holder", Role::Node),
         CatalogCall::Replication(call) => match call {
             ReplicationCall::GetHolding { .. }
