@@ -60,6 +60,11 @@ impl Subscription {
             .min(limited_bytes)
             .max(1)
             .div_ceil(LEAF_BYTES);
+        // A small window cannot fill a frame, and nothing more is pulled until its bytes are sent.
+        let max_delay = match &self.state.lock().stream {
+            Some(stream) if stream.task_window_bytes < MAX_FRAME_BYTES => Duration::ZERO,
+            _ => MAX_DELAY,
+        };
         loop {
             let (Batch { pieces, unloaded }, mut has_more) = self.take_batch(leaf_limit);
             if let Some(block) = unloaded {
@@ -79,7 +84,7 @@ impl Subscription {
                 sleep(pause).await;
             }
             write_frame(socket, parts).await?;
-            let delay = MAX_DELAY.min(self.started_at.elapsed() / DELAY_DIVISOR);
+            let delay = max_delay.min(self.started_at.elapsed() / DELAY_DIVISOR);
             if !has_more && byte_count < FULL_FRAME_BYTES && delay >= Duration::from_millis(1) {
                 let _ = timeout(delay, self.is_urgent.notified()).await;
             }
