@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use cep_peer::{Client, Config, Read};
 
@@ -11,6 +11,8 @@ use crate::harness::{Cluster, assert_content, flip_byte, generate_bytes, wait_fo
 const MIB: u64 = 1 << 20;
 const FILE_BYTES: u64 = 6 * MIB;
 const NODE_NAMES: [&str; 3] = ["node-0", "node-1", "node-2"];
+/// A direct read repeats a pull at the holder if a cache has not answered it within this time.
+const CACHE_PULL_TIMEOUT: Duration = Duration::from_millis(1200);
 
 struct Fixture {
     cluster: Cluster,
@@ -188,8 +190,15 @@ fn caches_outlive_nodes_and_the_leader_and_are_no_copies() {
     fixture.restart_nodes(|| ());
 
     assert_eq!(fixture.download("ocean@v1"), FILE_BYTES);
+    assert_eq!(fixture.wait_for_holder_bytes(FILE_BYTES), 0);
+    let started_at = Instant::now();
     fixture.read_directly();
-    assert_eq!(fixture.wait_for_holder_bytes(2 * FILE_BYTES), 0);
+    let may_have_timed_out = started_at.elapsed() >= CACHE_PULL_TIMEOUT;
+    let holder_bytes = fixture.wait_for_holder_bytes(2 * FILE_BYTES);
+    assert!(
+        holder_bytes == 0 || may_have_timed_out && holder_bytes < FILE_BYTES,
+        "holder_bytes={holder_bytes}"
+    );
 
     cluster.kill("node-0");
     assert_eq!(fixture.download("ocean@v1"), FILE_BYTES);
