@@ -1,7 +1,6 @@
 """Helpers that the scripts of this directory add to `recorder`. Needs root."""
 
 import atexit
-import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -54,16 +53,15 @@ def mount_blocking_filesystem(cluster, name):
     return flag_path
 
 
-def fill_request_table(cluster, version):
-    """Register requests of `version`, whose holder is dead, from clients that crash, until 100,000 are active."""
+def fill_request_table(cluster, version, request_count=512_000):
+    """Register requests of `version`, whose holder is dead, from clients that crash, until `request_count` are active."""
     program = (
         "import cep, os, sys, time; client = cep.Client(sys.argv[1], no_relay=True);"
         "streams = [client.stream(sys.argv[2]) for _ in range(4000)]; time.sleep(5); os._exit(0)"
     )
-    for _ in range(30):
-        for process in [subprocess.Popen([PYTHON, "-c", program, cluster.config, version]) for _ in range(3)]:
+    for _ in range(60):
+        for process in [subprocess.Popen([PYTHON, "-c", program, cluster.config, version]) for _ in range(6)]:
             process.wait()
-        requests = json.loads(cluster.run_command("requests", "--json").stdout)
-        if sum(request["state"] == "active" for request in requests) >= 100_000:
+        if (cluster.get_status().get("request_counts") or {}).get("active", 0) >= request_count:
             return
     raise AssertionError("the request table is not full")

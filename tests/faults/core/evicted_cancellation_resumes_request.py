@@ -26,12 +26,16 @@ run = cluster.start_get("data@v1", "output", data, "--download-limit=1MB", "--",
 wait_for_acknowledgements([run])
 run.process.send_signal(signal.SIGSTOP)
 time.sleep(8)
-cluster.run_command("cancel", list_events(run, "acknowledged")[0]["request_id"])
+request_id = list_events(run, "acknowledged")[0]["request_id"]
+cluster.run_command("cancel", request_id)
 if IS_CONTROL:
     time.sleep(65)
 else:
-    fill_request_table(cluster, "other@v1")
+    fill_request_table(cluster, "other@v1", 100_000)
     cluster.run_command("rm", "other@v1")
+    # A registration drops the oldest ended requests.
+    assert cluster.start_get("data@v1", "other-output", data).process.wait(60) == 0
+    assert request_id not in cluster.run_command("requests", "--json").stdout, "the record has not been dropped"
 run.process.send_signal(signal.SIGCONT)
 status = run.process.wait(90)
 time.sleep(0.3)

@@ -1,7 +1,7 @@
 """A request beyond a limit of the scheduler waits for its stall timeout (10 min), and blames a missing leader.
 
-Trigger: 100,000 requests are active (their clients have crashed), and one more `cep get` starts.
-Expected: status 4 with a message that names the limit; the leader replies "the maximum of 100000 active requests".
+Trigger: 512,000 requests are active (their clients have crashed), and one more `cep get` starts.
+Expected: status 4 with a message that names the limit; the leader replies "the maximum of 512000 active requests".
 Failure: it downloads every byte without the scheduler, then reports `stalled` with `no_leader` until --stall-timeout.
 The limit is never named. The limit of 4,096 sessions ("fail after 22 s") takes the same code path.
 CONTROL=1 leaves the table empty.
@@ -26,5 +26,5 @@ wait_for_runs([run], 45)
 print(f"leader: {cluster.get_leader()}; {describe_run(run, run.started_at)}")
 print((cluster.directory / "workers.log").read_text())
 summary = run.get_summary()
-names_limit = "100000" in summary.get("error", "").replace(",", "")
+names_limit = "512000" in summary.get("error", "").replace(",", "")
 sys.exit(int(summary.get("state") != "complete" and not names_limit))

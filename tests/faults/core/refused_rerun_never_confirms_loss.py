@@ -1,6 +1,6 @@
 """A rerun that the leader refuses prints `acknowledged`, and then neither confirms its loss nor names the limit.
 
-Trigger: a download exits with 3, the request table fills with 100,000 active requests, and the download is run again.
+Trigger: a download exits with 3, the request table fills with 512,000 active requests, and the download is run again.
 Expected: status 3, or status 4 with a message that names the limit (L1, L4).
 A further rerun with `--wait-for-holders` outlasts the refusal, and completes once the holder returns.
 CONTROL=1 leaves the table empty.
@@ -28,7 +28,7 @@ are_listed = [event["request_id"] in listing for event in list_events(run, "ackn
 print(f"acknowledged ID is listed: {are_listed}; {describe_run(run, run.started_at)}")
 if get_parameter("VARIANT", "") == "acknowledgement":
     sys.exit(int(not all(are_listed)))
-if run.get_summary().get("state") != "unavailable" and "100000 active requests" not in str(run.get_summary().get("error")):
+if run.get_summary().get("state") != "unavailable" and "512000 active requests" not in str(run.get_summary().get("error")):
     sys.exit(1)
 run.process.wait(30)
 run = cluster.start_get("data@v1", "output", data, "--wait-for-holders=5m")
