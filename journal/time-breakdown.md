@@ -45,3 +45,38 @@ It leaves out the holders' first copies, which need about 3 s, proofs, and the s
 So the cost is per task and per pull, not per byte. With only 10 hosts, the median host still needed 53 s, which rules out the leader and the size of the cluster as the first cause.
 In a profile of one of those hosts, `pwrite` and `fdatasync` had 5% each, the socket calls 6%, and encryption 0.5%.
 The leader comes next: it acknowledged about 1,300 requests per second, and its thread was nearly saturated at a tenth of the target's tasks.
+
+## With agents (seed 4002, one run each, on new machines each time)
+
+| | First agent (eb7cc9f2, without LTO) | One receiver per host (be5a22e8) |
+|---|---|---|
+| Limit | 9.8 s (link; CPU 7.3 s) | 8.1 s (link; CPU 6.3 s) |
+| Makespan | Over 80 s: 8,691 of 12,800 tasks were complete | **40.8 s, 5.0 times the limit** |
+| Hosts with all tasks acknowledged: 50% / 90% / last | 5.2 / 5.3 / 5.7 s | 1.1 / 1.2 / 1.3 s |
+| With a first byte for all tasks | 67 s / over 80 s | 24.6 / 28.9 / 31.5 s |
+| With all tasks complete | Over 80 s | 28.5 / 30.8 / 40.8 s; the long tail is 10.0 s |
+| One task: p50 / p99 | 75 s / over 80 s | 24.7 / 33.9 s |
+| One small read: p50 / p99 | 14.2 s / over 30 s | 1.2 / 15.5 s |
+| Hosts' cores up to the 90% | Computing 15%, kernel 27%, hypervisor 10%, waiting for sources 44%, for the acknowledgement 3% | Computing 14%, kernel 50%, disk 0%, hypervisor 8%, waiting for sources 20%, finished 7% |
+| Holders' cores | Idle 64% | Computing 8%, kernel 23%, hypervisor 7%, idle 63% |
+| The leader's busiest thread | 77% | 86% |
+| A host's link | 1.01 copies | 1.05 copies |
+| Why the last 3% were last | Not finished | Mostly waiting: 29% of their time, against 20%. They had 4% less work, and plain TCP reached 203 MB/s there against 267 |
+
+**The first agent moved the bottleneck, and gained nothing.** It merged only tasks that overlap, so a host had about 55 receivers, and the leader planned for
+5,500. The hosts then waited for half of the time. The second column also has the cheaper data path and the leader's changes, so it does not show the gain of merging by itself.
+
+**With faults** (be5a22e8, the same machines, empty agents, warm node caches), the leader, one holder and one host's agent were killed. The two servers were started again 10 s later.
+The launchers began 4 to 11 s late, so the faults came a few seconds into the job, and these times include that delay. Half of the hosts were complete at 61 s and 90% at 62 s.
+Two were not at 70 s, among them the one without its agent, which also reported unavailable ranges 7 times. No checked output was wrong. The hosts received
+about 40 MB/s each for the whole run, and waited for 56% of the time, while the new leader's thread was 56 to 93% busy. So the job took about 1.8 times as long. Why is not traced.
+
+## What stands in the way
+
+1. **The planner's thread, even with 100 receivers.** It was at 75 to 99% throughout. A host's union has thousands of regions and is sparse in each, so searches sample
+   and compare selections: `find_partition` and `Extent::find_run` lead its profile. Hosts wait 20% of the time, and 56% after an election.
+2. **New pages.** Allocating and zeroing pages is 31% of a host's busy time, and `pwrite` as a whole 28%. These machines return free memory to the hypervisor, so the first touch of a page is slow.
+   The control of the outputs writes to pages that it has just used, so the limit leaves that cost out, and is too low for these machines.
+3. **Small reads** share the host's saturated cores and the leader's queue. Their p99 of 15 s is not traced.
+
+Larger clusters were not run: with the planner saturated by 100 hosts, 700 would only show that again.
