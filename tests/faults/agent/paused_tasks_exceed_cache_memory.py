@@ -32,7 +32,10 @@ def measure_memory():
 
 def has_block_thread(run):
     threads = Path(f"/proc/{run.process.pid}/task").glob("*/comm")
-    return any(path.read_text() == "cep-blocks\n" for path in threads)
+    try:
+        return any(path.read_text() == "cep-blocks\n" for path in threads)
+    except OSError:
+        return False
 
 
 for index in range(4):
@@ -40,7 +43,7 @@ for index in range(4):
 initial_bytes, paused_runs = measure_memory(), []
 for index in range(TASK_COUNT):
     run = start_task(index, "--download-limit=30MB")
-    wait_until(lambda run=run: has_block_thread(run), "subscription")
+    wait_until(lambda run=run: has_block_thread(run) or run.ended_at, "subscription")
     run.process.send_signal(signal.SIGSTOP)
     paused_runs.append(run)
     wait_for_runs([start_task(index + TASK_COUNT // 2)], 60)
