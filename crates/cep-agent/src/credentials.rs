@@ -1,11 +1,11 @@
 //! The agent acts for each task with that task's credential, so that it has no rights of its own to lend.
 //!
 //! The tasks of one credential share a session, a pool and receivers. They get nothing from the cache
-//! before a leader has accepted the credential, or after the replicas have refused it.
+//! before a leader has accepted the credential, after the replicas have refused it, or after its expiry.
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cep_peer::internal::Pool;
 use cep_session::{Error, SchedulerClient};
@@ -23,6 +23,8 @@ use crate::receivers::{Receivers, Upstream};
 /// A credential without a task keeps its connections and its relays for this long.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_CREDENTIAL_COUNT: usize = 256;
+/// The wall clock may jump, so a wait for an expiry reads it again at this interval.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(crate) struct Credential {
     pub host: Arc<Host>,
@@ -39,11 +41,13 @@ impl Credential {
         let client = SchedulerClient::new(config)?.with_location(host.peer.location.clone());
         let (pool, refusal) = (Pool::new(&client), CancellationToken::new());
         let (watcher, token) = (client.clone(), refusal.clone());
+        let expires_at = config.get_expiry().map_err(Error::invalid)?;
         let refusal_task = tokio::spawn(async move {
-            let (error, name) = (
-                watcher.wait_for_rejection().await,
-                &watcher.endpoint().identity().name,
-            );
+            let error = tokio::select! {
+                error = watcher.wait_for_rejection() => error,
+                () = wait_for_expiry(expires_at) => Error::other("its credential has expired"),
+            };
+            let name = &watcher.endpoint().identity().name;
             tracing::warn!("ending the connections of {name:?}: {error}");
             token.cancel();
         });
@@ -69,6 +73,12 @@ impl Credential {
             .acceptance
             .get_or_try_init(|| self.client.wait_for_acceptance());
         acceptance.await.copied()
+    }
+}
+
+async fn wait_for_expiry(expires_at: SystemTime) {
+    while let Ok(remaining) = expires_at.duration_since(SystemTime::now()) {
+        sleep(remaining.min(EXPIRY_CHECK_INTERVAL)).await;
     }
 }
 

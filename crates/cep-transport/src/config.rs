@@ -1,6 +1,6 @@
 //! The self-contained configuration file: scheduler addresses, the authority and one credential.
 
-use std::{fmt, fs, io::Write, path::Path, str::FromStr};
+use std::{fmt, fs, io::Write, path::Path, str::FromStr, time::SystemTime};
 
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,13 @@ impl Config {
     pub fn get_identity(&self) -> Result<Identity, ConfigError> {
         Identity::from_certificate(&self.parse_certificate()?)
             .ok_or("no role and name in the certificate")
+            .map_err(ConfigError::from_field("certificate"))
+    }
+
+    /// Returns the first time at which the credential is no longer valid.
+    pub fn get_expiry(&self) -> Result<SystemTime, ConfigError> {
+        crate::validity::parse_expiry(&self.parse_certificate()?)
+            .ok_or("no validity period in the certificate")
             .map_err(ConfigError::from_field("certificate"))
     }
 

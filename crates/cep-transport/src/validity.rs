@@ -39,17 +39,11 @@ pub(crate) struct PeerCredential {
 impl PeerCredential {
     pub fn new(certificate: &CertificateDer<'_>, revocations: &SharedRevocations) -> Option<Self> {
         let identity = Identity::from_certificate(certificate)?;
-        let certificate = Certificate::from_der(certificate).ok()?;
-        let last_second = certificate
-            .tbs_certificate()
-            .validity()
-            .not_after
-            .to_system_time();
         let mut revocations = revocations.subscribe();
         revocations.mark_changed();
         Some(Self {
             identity,
-            expires_at: last_second + Duration::from_secs(1),
+            expires_at: parse_expiry(certificate)?,
             revocations,
         })
     }
@@ -71,6 +65,13 @@ impl PeerCredential {
         }
         Ok(())
     }
+}
+
+/// Returns the first time at which `certificate` is no longer valid.
+pub(crate) fn parse_expiry(certificate: &CertificateDer<'_>) -> Option<SystemTime> {
+    let certificate = Certificate::from_der(certificate).ok()?;
+    let last_second = certificate.tbs_certificate().validity().not_after;
+    Some(last_second.to_system_time() + Duration::from_secs(1))
 }
 
 fn is_revoked(revocations: &Revocations, identity: &Identity) -> bool {
