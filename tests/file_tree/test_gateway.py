@@ -1,13 +1,16 @@
 """The HTTP and S3 interfaces of `cep gateway`."""
 
+import contextlib
 import email
 import random
 import re
+import socket
+import time
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote, unquote
+from urllib.parse import quote, unquote, urlsplit
 
 import boto3
 import pytest
@@ -68,6 +71,32 @@ def test_single_and_multiple_ranges(gateway: Server, version: str, files: dict[s
         parts = email.message_from_bytes(header + response.read()).get_payload()
     assert [part.get_payload(decode=True) for part in parts] == list(ranges.values())
     assert parts[2]["Content-Range"] == f"bytes 9-9/{len(content)}"
+
+
+@pytest.mark.parametrize("range_bytes", [MIB, 16 * MIB])
+def test_stalled_clients_need_little_memory(cluster: Cluster, range_bytes: int) -> None:
+    client_count, response_bytes = 60, 16 * MIB
+    directory = cluster.create_directory()
+    with open(directory / "a", "wb") as file:
+        file.truncate(client_count * response_bytes)
+    version = cluster.create_version(directory)
+    with (
+        start_server(cluster.config, "gateway", "--memory", "128MiB") as server,
+        contextlib.ExitStack() as stack,
+    ):
+        url, connections = urlsplit(server.info["url"]), []
+        for start in range(0, client_count * response_bytes, response_bytes):
+            offsets = range(start, start + response_bytes, range_bytes)
+            ranges = ",".join(f"{offset}-{offset + range_bytes - 1}" for offset in offsets)
+            connection = stack.enter_context(socket.create_connection((url.hostname, url.port)))
+            request = f"GET {url.path}/{version}/a HTTP/1.1\r\nRange: bytes={ranges}\r\n\r\n"
+            connection.sendall(request.encode())
+            connections.append(connection)
+        assert all(connection.recv(12) == b"HTTP/1.1 206" for connection in connections)
+        time.sleep(1)
+        status = Path(f"/proc/{server.process.pid}/status").read_text()
+    peak_bytes = int(re.findall(r"VmHWM:\s*(\d+) kB", status)[0]) << 10
+    assert peak_bytes < 2 * 128 * MIB + client_count * 2 * MIB
 
 
 def test_http_statuses(gateway: Server, s3: S3Client, version: str) -> None:

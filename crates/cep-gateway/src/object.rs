@@ -21,8 +21,9 @@ use crate::response::{
 const FILE_TYPE: &str = "application/octet-stream";
 /// The limit of one read. The first is complete before the response starts.
 const READ_BYTES: u64 = 1 << 20;
-/// The limit of the concurrent reads of a response with several ranges.
-const MAX_CONCURRENT_READ_COUNT: usize = 8;
+/// The limit of the concurrent reads of a response with several ranges. Together they have at most
+/// [`READ_BYTES`], since their results stay in memory until the client takes them.
+const MAX_CONCURRENT_READ_COUNT: u64 = 8;
 
 /// Returns the quoted entity tag of a file. The hyphen tells S3 clients that it is not an MD5 hash.
 pub fn format_entity_tag(version: &Version, file: &PathEntry) -> String {
@@ -178,7 +179,9 @@ fn read_parts(
     file: Arc<OpenFile>,
     parts: Vec<Part>,
 ) -> impl Stream<Item = Result<Vec<Bytes>, Error>> + Send + 'static {
-    let concurrency = parts.len().min(MAX_CONCURRENT_READ_COUNT);
+    let lengths = parts.iter().map(|part| part.range.end - part.range.start);
+    let max_length = lengths.fold(1, u64::max);
+    let concurrency = (READ_BYTES / max_length).clamp(1, MAX_CONCURRENT_READ_COUNT) as usize;
     let reads = parts
         .into_iter()
         .flat_map(move |Part { mut header, range }| {

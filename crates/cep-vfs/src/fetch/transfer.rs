@@ -8,7 +8,7 @@ use cep_layout::{NamedPattern, Pattern, RangeSet};
 use cep_peer::{ByteStream, ClientError, Query, Read, StreamOptions};
 use cep_session::Error;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{FAILURE_LIFETIME, SharedFile};
@@ -44,7 +44,7 @@ pub(super) struct RecentFailure {
     is_repeated: bool,
 }
 
-/// The memory for the windows of streams, in MiB.
+/// The memory for the windows of streams, and for the pieces in flight of other read-aheads, in MiB.
 pub(super) struct StreamBudget(Arc<Semaphore>);
 
 impl StreamBudget {
@@ -66,6 +66,11 @@ impl StreamBudget {
             .clone()
             .try_acquire_many_owned(permit_count as u32)
             .ok()
+    }
+
+    /// Reserves the memory for one piece of up to [`MAX_PIECE_BYTES`], if it is free.
+    fn reserve_piece(&self) -> Option<SemaphorePermit<'_>> {
+        self.0.try_acquire_many((MAX_PIECE_BYTES >> 20) as u32).ok()
     }
 }
 
@@ -176,7 +181,8 @@ impl SharedFile {
         Ok(())
     }
 
-    /// Fetches `ranges` in order, as the readers at `positions` approach them.
+    /// Fetches `ranges` in order, as the readers at `positions` approach them. Ends early if the
+    /// memory for read-ahead is in use.
     pub(super) async fn transfer_ahead(
         &self,
         id: u64,
@@ -196,9 +202,13 @@ impl SharedFile {
             let has_reader = self
                 .wait_for_reader(ranges, bounds.start, &mut positions)
                 .await;
-            has_reader.then_some((piece, (bounds.end, positions)))
+            let permit = has_reader.then(|| self.fetcher.streams.reserve_piece())??;
+            Some(((piece, permit), (bounds.end, positions)))
         });
-        let transfer = |piece| async move { self.transfer_piece(id, &piece).await };
+        let transfer = |(piece, permit)| async move {
+            let _permit = permit;
+            self.transfer_piece(id, &piece).await
+        };
         pieces
             .map(Ok)
             .try_for_each_concurrent(MAX_PIECE_COUNT, transfer)
