@@ -69,40 +69,56 @@ pub fn has_wildcard(path: &str) -> bool {
 
 /// Returns the files and directories that `glob` matches, without those inside a matching directory.
 /// Returns `None` if it is no glob: it has no wildcard, or is the name of a file or directory.
+/// Likewise, its leading components are no pattern if they name a directory.
 pub async fn match_glob(
     client: &SchedulerClient,
     version: &VersionName,
     glob: &str,
 ) -> Result<Option<Vec<PathEntry>>, Error> {
-    let glob = trim_path(glob);
-    let Some(wildcard_index) = glob.find(WILDCARDS) else {
+    let path = trim_path(glob);
+    let Some(wildcard_index) = path.find(WILDCARDS) else {
         return Ok(None);
     };
-    let (directory, rest) = glob.split_at(
-        glob[..wildcard_index]
-            .rfind('/')
-            .map_or(0, |index| index + 1),
-    );
-    let resolution =
-        catalog::resolve(client, version, &[glob, directory].map(str::to_owned)).await?;
-    let entries = match &resolution.entries[..] {
-        [Some(_), _] => return Ok(None),
-        [None, Some(entry)] if entry.length.is_none() => {
-            catalog::list_directory(client, resolution.version.id, directory, rest.contains('/'))
-                .await?
+    // The path and its ancestors, up to the first one without a wildcard.
+    let mut candidates = Vec::new();
+    let ancestor_ends = path.rmatch_indices('/').map(|(index, _)| index + 1);
+    for end in [path.len()].into_iter().chain(ancestor_ends).chain([0]) {
+        candidates.push(path[..end].to_owned());
+        if end <= wildcard_index {
+            break;
         }
-        _ => Vec::new(),
+    }
+    let resolution = catalog::resolve(client, version, &candidates).await?;
+    if let [Some(_), ..] = &resolution.entries[..] {
+        return Ok(None);
+    }
+    let is_directory =
+        |entry: &Option<PathEntry>| matches!(entry, Some(PathEntry { length: None, .. }));
+    let (directory, entries) = match resolution.entries.iter().position(is_directory) {
+        Some(index) => {
+            let (id, directory) = (resolution.version.id, candidates[index].as_str());
+            let is_recursive = path[directory.len()..].contains('/');
+            (
+                directory,
+                catalog::list_directory(client, id, directory, is_recursive).await?,
+            )
+        }
+        None => ("", Vec::new()),
     };
     let describe = |cause: &dyn std::fmt::Display| {
         Error::invalid(format_args!(
             "version {version} has no file or directory {glob:?}, {cause}"
         ))
     };
-    let pattern = Pattern::new(rest)
+    let pattern = Pattern::new(&path[directory.len()..])
         .map_err(|error| describe(&format_args!("and it is no valid glob: {}", error.msg)))?;
-    match select_matches(entries, directory.len(), &pattern) {
-        matches if matches.is_empty() => Err(describe(&"and none that matches it")),
-        matches => Ok(Some(matches)),
+    let mut matches = select_matches(entries, directory.len(), &pattern);
+    if glob.ends_with('/') {
+        matches.retain(|entry| entry.length.is_none());
+    }
+    match matches.is_empty() {
+        true => Err(describe(&"and none that matches it")),
+        false => Ok(Some(matches)),
     }
 }
 

@@ -44,11 +44,13 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let paths = url.list_paths(arguments.path.as_slice())?;
     let path = match &paths[..] {
         [] => "",
-        [path] => trim_path(path),
+        [path] => path.as_str(),
         _ => return Err(crate::exit::build_invalid_error("ls takes one path")),
     };
     match node {
-        Some(node) => list_held_files(&client, node, &url.version, path, arguments.json).await,
+        Some(node) => {
+            list_held_files(&client, node, &url.version, trim_path(path), arguments.json).await
+        }
         None => list_files(&client, &url.version, path, &arguments).await,
     }
 }
@@ -106,7 +108,8 @@ async fn list_files(
     match match_glob(client, name, path).await? {
         None => {
             entries =
-                catalog::list_directory(client, version.id, path, !arguments.one_level).await?
+                catalog::list_directory(client, version.id, trim_path(path), !arguments.one_level)
+                    .await?
         }
         Some(matches) => {
             for entry in matches {

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, assert_content};
 
-const NAMES: [&str; 8] = [
+const NAMES: [&str; 10] = [
     ".hidden.nc",
     "a1.nc",
     "a2.nc",
@@ -11,13 +11,16 @@ const NAMES: [&str; 8] = [
     "d/b.nc",
     "d/z.zarr/0",
     "d/z.zarr/1",
+    "r1/x",
+    "r[1]/x",
 ];
 
 /// Each file of `ocean@v1` contains its name.
 fn start_cluster() -> Cluster {
     let cluster = Cluster::start(1);
-    std::fs::create_dir_all(cluster.get_path("source/d/z.zarr")).unwrap();
-    std::fs::create_dir_all(cluster.get_path("source/d/.e")).unwrap();
+    for directory in ["d/z.zarr", "d/.e", "r1", "r[1]"] {
+        std::fs::create_dir_all(cluster.get_path(format!("source/{directory}"))).unwrap();
+    }
     for name in NAMES {
         cluster.write_file(&format!("source/{name}"), name);
     }
@@ -33,7 +36,10 @@ fn ls_takes_urls_and_globs_and_lists_one_level() {
     let cluster = start_cluster();
     for (arguments, expected) in [
         ("cep://ocean@v1/d/z.zarr/", "d/z.zarr/0 d/z.zarr/1"),
-        ("-1 cep://ocean@v1", ".hidden.nc a1.nc a2.nc a[1].nc d/"),
+        (
+            "-1 cep://ocean@v1",
+            ".hidden.nc a1.nc a2.nc a[1].nc d/ r1/ r[1]/",
+        ),
         ("-1 ocean@v1/d", "d/.e/ d/b.nc d/z.zarr/"),
         ("ocean@v1 **/*.nc", "a1.nc a2.nc a[1].nc d/b.nc"),
         ("ocean@v1 a[1].nc", "a[1].nc"),
@@ -41,6 +47,10 @@ fn ls_takes_urls_and_globs_and_lists_one_level() {
         ("ocean@v1 */*.zarr", "d/z.zarr/0 d/z.zarr/1"),
         ("-1 ocean@v1 */*.zarr", "d/z.zarr/"),
         ("ocean@v1 d/.*", "d/.e/f.nc"),
+        ("ocean@v1 r[1]/*", "r[1]/x"),
+        ("ocean@v1 r[12]/*", "r1/x"),
+        ("-1 ocean@v1 */", "d/ r1/ r[1]/"),
+        ("cep://ocean@v1/d/*/", "d/z.zarr/0 d/z.zarr/1"),
     ] {
         let listing = cluster
             .cep(&format!("ls --json {arguments}"))
@@ -74,6 +84,7 @@ fn get_takes_urls_and_globs() {
             "a1a2",
         ),
         ("ocean@v1 a[1].nc --output literal", "literal", "a[1].nc"),
+        ("ocean@v1 r[1]/* --output run", "run/r[1]/x", "r[1]/x"),
     ] {
         cluster.cep(&format!("get {arguments}")).expect_success();
         assert_content(&cluster.get_path(path), expected.as_bytes());
@@ -81,6 +92,7 @@ fn get_takes_urls_and_globs() {
     for (arguments, message) in [
         ("ocean@v1 *.txt", "none that matches"),
         ("ocean@v1 a1.nc/*", "none that matches"),
+        ("ocean@v1 *.nc/", "none that matches"),
         ("ocean@v1 a[.nc", "no valid glob"),
         ("cep://ocean@v1/d b.nc", "unclear"),
         ("ocean@v1 cep://ocean@v2/d", "one version"),
