@@ -1,0 +1,34 @@
+# Review of the mount, the gateway and globs
+
+## What broke
+
+| Finding | Outcome |
+|---|---|
+| Read-ahead in pieces was outside `--memory`, and a response with several ranges held eight reads of 1 MiB. With `--memory 128MiB`, 100 clients that stopped reading took the gateway to 800 MB (one range each) and 1,930 MB (20 ranges each) | Pieces take their memory from the budget of the streams, and the reads of a response have 1 MiB together: 324 and 289 MB. `test_stalled_clients_need_little_memory` |
+| `get 'run[1]/*.nc'` returned `run1/a.nc` with status 0, although the directory `run[1]` exists | The deepest existing ancestor is literal, as a whole path already was |
+| The glob `*/` matched files too | It selects directories |
+| A `read` that the kernel splits returns short before a loss. The limit is 1020 KiB, not 1 MiB, since 256 pages hold less of an unaligned buffer. `ncks --bfr_sz=4194304` printed `1, 1, 1, 1, 1, 0` with status 0, and gfortran's stream `read` gave `iostat=-1` | Open: `large_read_of_mount_returns_short.py`. The guides warn |
+| `numpy.fromfile` (2.4.6) returned an array of the full length with wrong bytes, although the mount had answered `EIO` | NumPy's behavior. The guide warns |
+
+The budget also helps readers that do not stall. 32 readers of 40 MiB each, through a mount with `--memory 128MiB`, took 1.3 s in place of
+1.6 to 1.8 s, and the holder sent 1.05 copies in place of 1.4 to 1.5. With 1 GiB they took 1.1 s in place of 1.0 s (two runs each, on a busy machine).
+
+## Options for the split read
+
+A request does not say whether its call continues, and the kernel returns the bytes that precede a failed request. None of these was built:
+
+- Read the call's length from `/proc/TID/syscall`, and answer its first request only when all its bytes are in memory. That needs the right to
+  trace the reader, which Yama denies to other users than root, and memory for the whole call.
+- Raise `fs.fuse.max_pages_limit` (Linux 6.13). That needs root, and only moves the limit.
+- Send SIGBUS to a reader whose later request fails. That would also end the many programs that repeat a short read and report `EIO`.
+
+## What held
+
+- 28 names with spaces, `%`, `+`, dots, markup, glob and control characters, through the mount, HTTP, S3, presigned URLs, and both S3 listings with pages of one key.
+- Paths and prefixes with `..`, `.`, `//`, NUL and 5,000 characters. Ranges at and past the end, and of an empty file.
+- The scenario of `lost_holder_fails_mount_and_gateway.py` with SIGSTOP in place of SIGKILL: errors after at most 24.4 s, and 28.8 s with the leader paused too.
+- A gateway under continuous failing reads served again 0.2 s after the holder's restart.
+- Six concurrent readers of two versions with equal paths, behind an agent with a cache of 32 MiB, during its kill, and across a removal and a publication on another node.
+- The signature code was read, and nothing wrong found. Unlike S3, it does not compare the date of the scope with `X-Amz-Date`.
+
+Not tested: a mount without root, since only root may open this machine's `/dev/fuse`. That refusal has status 1 and names the cause.
