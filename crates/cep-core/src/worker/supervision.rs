@@ -62,7 +62,7 @@ impl Worker {
             self.sources.skip_pause(now, delay);
             self.leader.skip_pause(now, delay);
             self.watch.skip_pause(delay);
-            self.report.state = ReportState::Pending;
+            (self.report.state, self.report.resumed_at) = (ReportState::Pending, Some(now));
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cep_layout::{Extent, FileId, LEAF_BYTES, NodeId, RangeSet};
 
 use super::{Action, Worker};
-use crate::monitor::{CHECK_INTERVAL, QUERY_INTERVAL, UnavailableReason};
+use crate::monitor::{CHECK_INTERVAL, QUERY_INTERVAL, SUSPICION_TIMEOUT, UnavailableReason};
 
 /// What a report of unavailable ranges means for its request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,6 +36,10 @@ pub(super) struct Report {
     pub state: ReportState,
     /// Whether `groups` has been announced as confirmed. Evidence that grows old is not announced.
     was_confirmed: bool,
+    /// When the last pause of the process ended.
+    pub resumed_at: Option<Duration>,
+    /// Whether `groups` has changed since it was announced.
+    has_unannounced_change: bool,
     /// Whether it has every missing selected byte.
     pub is_exhaustive: bool,
 }
@@ -44,6 +48,18 @@ impl Report {
     pub fn contains(&self, position: u64) -> bool {
         let mut sets = self.groups.iter().map(|(_, positions)| positions);
         sets.any(|positions| positions.contains(position))
+    }
+
+    /// Returns whether `groups` is a nonempty part of this report, and holders have not had the time
+    /// to answer since a pause. Its evidence may then be as old as that pause.
+    fn is_stale_part(&self, now: Duration, groups: &[(UnavailableReason, RangeSet)]) -> bool {
+        let is_part = |(reason, positions): &(_, RangeSet)| {
+            let mut old_groups = self.groups.iter();
+            old_groups.any(|old| old.0 == *reason && positions.subtract(&old.1).is_empty())
+        };
+        (self.resumed_at).is_some_and(|time| now < time + SUSPICION_TIMEOUT)
+            && !groups.is_empty()
+            && groups.iter().all(is_part)
     }
 }
 
@@ -108,7 +124,10 @@ impl Worker {
         };
         let is_confirmed = state == ReportState::Confirmed;
         let was_confirmed = self.report.was_confirmed && groups == self.report.groups;
-        if groups != self.report.groups || is_confirmed && !was_confirmed {
+        let has_change = self.report.has_unannounced_change || groups != self.report.groups;
+        let is_announced = has_change && !self.report.is_stale_part(now, &groups)
+            || is_confirmed && !was_confirmed;
+        if is_announced {
             self.actions.push_back(Action::AnnounceUnavailable);
         }
         self.report = Report {
@@ -118,6 +137,8 @@ impl Worker {
             groups,
             state,
             was_confirmed: was_confirmed || is_confirmed,
+            resumed_at: self.report.resumed_at,
+            has_unannounced_change: has_change && !is_announced,
         };
     }
 

@@ -107,6 +107,36 @@ fn negative_reply_from_before_a_pause_is_neither_final_nor_a_confirmation() {
 }
 
 #[test]
+fn rest_of_a_report_from_before_a_pause_is_announced_only_after_new_evidence() {
+    for is_restored in [true, false] {
+        let mut scenario = Scenario::new();
+        scenario.absences.segments = [(Absence::NotHeld, (1..2).into())].into();
+        scenario.assign(1, SECOND_CELLS, &[1]);
+        scenario.run(Duration::from_secs(20), &lack_second_segment);
+        let report_count = count_reports(&scenario);
+        scenario.now += Duration::from_secs(30);
+        scenario.set_fault(1, Fault::Paused);
+        scenario.assign(2, 25..30, &[2]);
+        scenario.run(Duration::from_secs(1), &serve_all);
+        assert!(!scenario.served[1].is_empty() && !scenario.worker.list_unavailable().is_empty());
+        assert_eq!(count_reports(&scenario), report_count);
+
+        let behavior: Behavior = match is_restored {
+            true => {
+                scenario.absences = Default::default();
+                &serve_all
+            }
+            false => &lack_second_segment,
+        };
+        scenario.set_fault(1, None);
+        scenario.resume_requests();
+        scenario.run(SUSPICION_TIMEOUT, behavior);
+        assert_eq!(scenario.worker.list_unavailable().is_empty(), is_restored);
+        assert!(count_reports(&scenario) > report_count);
+    }
+}
+
+#[test]
 fn holder_that_is_no_longer_probed_is_not_announced_as_currently_unreachable() {
     let mut scenario = Scenario::new();
     scenario.set_fault(0, Fault::Partitioned);
