@@ -19,6 +19,8 @@ type Service = u128;
 #[derive(Default)]
 struct Flow<T> {
     service: Service,
+    /// Whether `service` has ever exceeded the virtual time.
+    is_established: bool,
     content: T,
 }
 
@@ -26,7 +28,7 @@ struct Level<K, T> {
     flows: FxHashMap<K, Flow<T>>,
     /// The flows that have entries.
     active: BTreeSet<(Service, K)>,
-    /// The highest service that a flow had before a charge.
+    /// At least the highest service that a flow had before a charge.
     virtual_time: Service,
     /// How far behind `virtual_time` an idle flow may start: about two recent charges. A flow thus
     /// keeps its share across the gap between a response and its next request.
@@ -78,6 +80,11 @@ impl<K: Copy + Ord + Hash, T: Default> Level<K, T> {
     fn charge_flow(&mut self, key: K, cost: u64, weight: Weight) -> Option<&mut T> {
         let flow = self.flows.get_mut(&key)?;
         let increment = (Service::from(cost) << 16) / Service::from(weight.get());
+        flow.is_established |= flow.service > self.virtual_time;
+        if !flow.is_established {
+            // A sequence of flows that end within their credit would otherwise starve the others.
+            self.virtual_time += increment / (self.active.len().max(1) as Service + 1);
+        }
         self.virtual_time = self.virtual_time.max(flow.service);
         self.credit = (self.credit - self.credit / 16).max(2 * increment);
         if self.active.remove(&(flow.service, key)) {
@@ -225,6 +232,27 @@ mod tests {
         }
         let heads = queue.iter_heads().map(|(share, &key, ())| (share, key));
         assert_eq!(Vec::from_iter(heads), [(new, 5), (old, 0)]);
+    }
+
+    #[test]
+    fn sequence_of_new_jobs_does_not_starve_an_old_one() {
+        const CLIENT_COUNT: usize = 9;
+        let mut queue = FairQueue::default();
+        let mut shares = (0..).map(|index: u32| create_share("a", 1, &index.to_string()));
+        for client in 0..=CLIENT_COUNT {
+            queue.insert(shares.next().unwrap(), client, ());
+        }
+        let mut old_count = 0;
+        for _ in 0..10_000 {
+            let (share, &client, ()) = queue.get_first().unwrap();
+            queue.remove(share, &client).unwrap();
+            queue.charge(share, 100);
+            // Client 0 keeps its job, and each entry of the others has a new one.
+            old_count += usize::from(client == 0);
+            let next_share = shares.next().filter(|_| client != 0).unwrap_or(share);
+            queue.insert(next_share, client, ());
+        }
+        assert!((900..=1100).contains(&old_count), "{old_count}");
     }
 
     #[test]
