@@ -73,8 +73,11 @@ about 40 MB/s each for the whole run, and waited for 56% of the time, while the 
 
 ## What stands in the way
 
-1. **The planner's thread, even with 100 receivers.** It was at 75 to 99% throughout. A host's union has thousands of regions and is sparse in each, so searches sample
+1. **The planner's thread, even with 100 receivers.** It was at 75 to 99% throughout. A host's union is sparse, so searches probably spend their time to sample
    and compare selections: `find_partition` and `Extent::find_run` lead its profile. Hosts wait 20% of the time, and 56% after an election.
+   The link model agrees. With each host as one worker of 200 MB/s and a planner that costs no time, this workload takes 11.4 s, or 1.04 times its floor. The planner then needs
+   18.5 CPU seconds for 58,588 assignments, or 316 µs each (a build without LTO, on a busy machine). Not tried: a request is dense or sparse as a whole, although most regions
+   of such a union are dense, so that flag could belong to each region.
 2. **New pages.** Allocating and zeroing pages is 31% of a host's busy time, and `pwrite` as a whole 28%. These machines return free memory to the hypervisor, so the first touch of a page is slow.
    The control of the outputs writes to pages that it has just used, so the limit leaves that cost out, and is too low for these machines.
 3. **Small reads** share the host's saturated cores and the leader's queue. Their p99 of 15 s is not traced.
