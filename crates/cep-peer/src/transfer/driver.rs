@@ -253,8 +253,9 @@ impl Driver {
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let store = self.store.clone();
         self.is_saving_request = true;
-        self.disk_tasks
-            .spawn_blocking(move || Ok(store.sync_request().map(|()| DiskResult::RequestSaved)?));
+        self.spawn_store_task(move || {
+            Ok(store.sync_request().map(|()| DiskResult::RequestSaved)?)
+        });
         if !self.store.get_unverified_leaves().is_empty() {
             self.start_verification();
         }
@@ -394,7 +395,7 @@ impl Driver {
         {
             self.is_syncing = true;
             let store = self.store.clone();
-            self.disk_tasks.spawn_blocking(move || {
+            self.spawn_store_task(move || {
                 Ok(DiskResult::Synced {
                     durable_bytes: store.sync()?,
                 })
@@ -495,6 +496,17 @@ impl Driver {
             } => {}
         }
         Ok(())
+    }
+
+    /// A store in memory takes no blocking thread, since another request's disk may block the last one.
+    fn spawn_store_task(
+        &mut self,
+        task: impl FnOnce() -> Result<DiskResult, Error> + Send + 'static,
+    ) {
+        match self.store.is_on_disk() {
+            true => self.disk_tasks.spawn_blocking(task),
+            false => self.disk_tasks.spawn(async { task() }),
+        };
     }
 
     fn start_verification(&mut self) {
@@ -601,7 +613,10 @@ impl Driver {
             while let Some(result) = tasks.join_next().await {
                 results.push(resume_panic(result).await?);
             }
-            let output = run_blocking(move || observer.observe_steps(|| step(&store))).await;
+            let output = match store.is_on_disk() {
+                true => run_blocking(move || observer.observe_steps(|| step(&store))).await,
+                false => step(&store),
+            };
             Ok((results, output))
         };
         let idle_time = self.attachment.receiver.inspect(Worker::get_idle_time);

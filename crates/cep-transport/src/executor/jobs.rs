@@ -18,6 +18,7 @@ pub(super) type QueueId = u64;
 
 pub(super) struct Job {
     pub queue: QueueId,
+    pub may_block: bool,
     pub function: Box<dyn FnOnce() + Send>,
 }
 
@@ -36,6 +37,17 @@ pub fn has_pending_job() -> bool {
     let is_pending = job.is_some();
     PENDING_JOB.set(job);
     is_pending
+}
+
+impl Executor {
+    fn add_job(&'static self, job: Job) {
+        // A second job must not wait for the first, which may block.
+        if get_activity(self) == Some(Activity::Task) && !has_pending_job() {
+            PENDING_JOB.set(Some(job));
+        } else {
+            self.add_work(|state| state.jobs.push_back(job));
+        }
+    }
 }
 
 /// The jobs that use one disk or buffer, and so may block together. They run in any order.
@@ -66,14 +78,11 @@ impl JobQueue {
     pub fn submit(&self, function: impl FnOnce() + Send + 'static) {
         match &self.0 {
             &Backend::Executor(executor, queue) => {
-                let function = Box::new(function);
-                let job = Job { queue, function };
-                // A second job must not wait for the first, which may block.
-                if get_activity(executor) == Some(Activity::Task) && !has_pending_job() {
-                    PENDING_JOB.set(Some(job));
-                } else {
-                    executor.add_work(|state| state.jobs.push_back(job));
-                }
+                executor.add_job(Job {
+                    queue,
+                    may_block: true,
+                    function: Box::new(function),
+                });
             }
             Backend::BlockingPool(runtime, permits) => {
                 let permit = permits.clone().acquire_owned();
@@ -91,8 +100,15 @@ impl JobQueue {
     /// Submits `function`, which does not block, if another thread can run its caller meanwhile.
     /// Otherwise calls it.
     pub fn submit_computation(&self, function: impl FnOnce() + Send + 'static) {
-        let Backend::BlockingPool(runtime, permits) = &self.0 else {
-            return self.submit(function);
+        let (runtime, permits) = match &self.0 {
+            &Backend::Executor(executor, queue) => {
+                return executor.add_job(Job {
+                    queue,
+                    may_block: false,
+                    function: Box::new(function),
+                });
+            }
+            Backend::BlockingPool(runtime, permits) => (runtime, permits),
         };
         if runtime.metrics().num_workers() > 1
             && let Ok(permit) = permits.clone().try_acquire_owned()

@@ -62,6 +62,11 @@ impl State {
         !self.tasks.is_empty() || !self.jobs.is_empty()
     }
 
+    /// Returns the index in `jobs` of the first one that cannot block.
+    pub fn find_computation(&self) -> Option<usize> {
+        self.jobs.iter().position(|job| !job.may_block)
+    }
+
     pub fn is_queue_blocked(&self, queue: QueueId) -> bool {
         (self.running_jobs.values()).any(|job| job.is_blocked && job.queue == queue)
     }

@@ -2,6 +2,7 @@
 //! lasts too long, so a process without such jobs pays no wake-up for it.
 
 use std::os::fd::{AsFd, BorrowedFd};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -79,16 +80,25 @@ impl Executor {
         self.lock_state().active_thread_count > 0
     }
 
-    /// Runs the runtime and the tasks for a moment, but no job.
+    /// Runs the runtime and the tasks for a moment, but no job that may block.
     fn substitute_for_threads(&'static self) {
         let (_context, deadline) = (self.runtime.enter(), Instant::now() + SUBSTITUTION_DURATION);
-        let has_tasks = |state: &State| !state.tasks.is_empty();
+        let has_work =
+            |state: &State| !state.tasks.is_empty() || state.find_computation().is_some();
         while Instant::now() < deadline {
             let state = self.lock_state();
             if state.active_thread_count > 0 {
                 return;
             }
-            self.poll_runtime(state, has_tasks, Some(deadline));
+            self.poll_runtime(state, has_work, Some(deadline));
+            let job = {
+                let mut state = self.lock_state();
+                (state.find_computation()).and_then(|index| state.jobs.remove(index))
+            };
+            if let Some(job) = job {
+                // As in tokio, a panic ends only its job.
+                let _ = catch_unwind(AssertUnwindSafe(job.function));
+            }
             let task = self.lock_state().tasks.pop_front();
             task.map(async_task::Runnable::run);
         }
