@@ -25,7 +25,8 @@ def start_slow_check(name):
     prefix += ["--inject=pread64:delay_enter=160ms:when=1..64"]
     trace.touch()
     run = cluster.start_get("ocean@v1", name, expected, "--stall-timeout=5s", "--download-limit=100MB", prefix=prefix)
-    wait_until(payload.exists, "payload")
+    # The journal is created after the write monitor has started.
+    wait_until(payload.with_name("journal").exists, "journal")
     payload.open("r+b").close()
     wait_until(lambda: run.ended_at or read_payload(payload) == expected, "payload")
     read_count = trace.read_text().count("pread64(")
