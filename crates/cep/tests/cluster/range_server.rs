@@ -122,7 +122,11 @@ async fn only_a_small_test_passes_the_queued_pulls() {
     // The pulls have 50 MiB, which exceeds the memory of a connection and takes 50 s.
     const PULL_COUNT: u64 = 200;
     let mut fixture = Fixture::start("--nodes 1 --upload-limit 1MiB").await;
-    let mut pulls = Vec::from_iter((0..PULL_COUNT).map(|id| fixture.create_pull(id, 1024)));
+    // With priority 0 they would have another share than the tests.
+    let mut pulls = Vec::from_iter((0..PULL_COUNT).map(|id| Pull {
+        priority: 1,
+        ..fixture.create_pull(id, 1024)
+    }));
     for (id, leaf_count) in [
         (PULL_COUNT, MAX_TEST_LEAF_COUNT + 1),
         (PULL_COUNT + 1, MAX_TEST_LEAF_COUNT),
