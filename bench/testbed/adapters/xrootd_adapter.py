@@ -18,7 +18,7 @@ from interface import Adapter, Command, Output, wait_until
 from workload import Holder, SharedHost, Worker
 
 PORT = 1094
-DEFAULT_OPTIONS = {"block_bytes": 1 << 17, "prefetch_count": 0, "request_bytes": 1 << 20}
+DEFAULT_OPTIONS = {"block_bytes": 1 << 15, "prefetch_count": 0, "request_bytes": 1 << 20}
 MAX_RANGES_PER_REQUEST = 1024
 SERVER_USER = "nobody"
 """XRootD refuses to run as root."""
