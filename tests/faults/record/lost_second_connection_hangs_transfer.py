@@ -1,6 +1,6 @@
 """A fast transfer never resumes after the holder has dropped its second connection.
 
-Trigger: above about 125 MB/s, a worker opens a second connection to its source. The path of that one flow drops
+Trigger: above about 125 MB/s, a worker opens further connections to its source. The path of those flows drops
 large packets for 12 s, like one link of a bond with a wrong MTU, and is then intact again.
 Expected: the transfer completes soon after the fault has ended.
 Failure: no further byte and no report until `--stall-timeout`, although the holder and the path are healthy.
@@ -40,8 +40,8 @@ run.process.stdout.read(MIB)
 run_shell("tc qdisc del dev eth0 root", holder_host.prefix)
 while len(ports := list_local_ports()) < 2:
     assert run.process.stdout.read(32 * MIB), "the transfer was too slow for a second connection"
-(second_port,) = set(ports) - {first_port}
-drop_packets(worker_host.prefix, f"tcp dport {first_port if IS_CONTROL else second_port} meta length > 1400")
+further_ports = ", ".join(set(ports) - {first_port})
+drop_packets(worker_host.prefix, f"tcp dport {{ {first_port if IS_CONTROL else further_ports} }} meta length > 1400")
 
 
 def discard_output():
