@@ -91,3 +91,17 @@ of 0.10, 0.18 and 0.35 s. That last one was the final request, during which the 
 - A cache's fetches belong to the cluster's share, and not to their reader's. `cep requests` does not show the job.
 - The first-copy flow and the holders' prices know no jobs. A job's time at a holder is estimated from its part of the backlog.
 - The rates of locations are averaged over the mean round of all jobs.
+
+## Shortest first is off by default
+
+With it, `finish_time_ignores_slowest_link.py` failed in 5 of 6 runs: the predicted time fell to 0.05 of the true one. A preferred request takes a full window of assignments,
+and a source serves them in the order of issue. The one request on a slow link then waited behind those bursts, and fell from 93 to 72 kB/s for seconds, although it decides the makespan.
+The planner does not know that this link is slow, since it lowers an estimate only while the sources have free capacity.
+
+| Option | Runs that pass |
+|---|---|
+| A worker keeps its path's rate in the status until its pulls wait twice as long at the source. This treats only the symptom | 1 of 6 |
+| **`order_unshared=false`** | 8 of 8, with predictions of 0.91 to 1.15 |
+
+So the target of 10 s for the mean wait of `disjoint` is missed by default. Not tried: give the planner the path's rate that workers already report for the status, and order
+no job in which some request has no slack.

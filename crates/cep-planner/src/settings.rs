@@ -41,6 +41,10 @@ pub struct Settings {
     /// because the p90 makespan grows by 12%; turn it on if the requests belong to independent
     /// jobs. `journal/cost-model.md` has the figures.
     pub minimize_mean_wait: bool,
+    /// Whether requests that share no bytes are served shortest first. It lowers the mean wait of
+    /// `disjoint` from 12.7 to 9.8 s. Off because their bursts delay a request on a slow link, which
+    /// decides the makespan; turn it on if all links are alike. `journal/fairness.md` has the figures.
+    pub order_unshared: bool,
     /// Whether peers with the same IP address are in one location.
     pub host_affinity: bool,
     /// The number of receivers that an idle node gets before any of them has completed a cell.
@@ -61,6 +65,7 @@ impl Default for Settings {
             first_copy_flow: true,
             sharing: true,
             minimize_mean_wait: false,
+            order_unshared: false,
             host_affinity: true,
             initial_slot_count: const { NonZeroU16::new(4).unwrap() },
             link_rates: LinkRates::new(),

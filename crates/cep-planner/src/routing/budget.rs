@@ -78,8 +78,10 @@ impl Budget {
             false => (request.get_missing_bytes() / rate / time_scale.time_left_s)
                 .clamp(f64::MIN_POSITIVE, MAX_URGENCY),
         };
-        let is_ordered =
-            urgency < MAX_DEFERRED_URGENCY && !time_scale.is_stretched() && is_unshared(state, key);
+        let is_ordered = state.settings.order_unshared
+            && urgency < MAX_DEFERRED_URGENCY
+            && !time_scale.is_stretched()
+            && is_unshared(state, key);
         let is_preferred = request.get_missing_bytes() / rate <= time_scale.preferred_remaining_s;
         let share = match state.settings.minimize_mean_wait && urgency < MAX_URGENCY / 2.0 {
             _ if is_ordered && is_preferred => 1.0,

@@ -221,7 +221,10 @@ fn requests_that_share_no_bytes_finish_in_turn() {
     for worker in &mut workload.workers {
         worker.download_bytes_per_s = (MB / 3).try_into().unwrap();
     }
-    let summary = run(&workload, vec![0]);
+    let mut options = Options::default();
+    options.scheduler.settings.order_unshared = true;
+    let dataset = Dataset::seal(&workload, vec![0]).unwrap();
+    let summary = simulate(&workload, &dataset, &options).unwrap();
     let makespan_s = summary.makespan_s.unwrap();
     assert!(
         makespan_s < 9.0 && summary.mean_wait_s < 0.85 * makespan_s,
