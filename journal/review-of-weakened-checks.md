@@ -32,3 +32,27 @@ With the stricter checks:
 
 No chaos run had `--python`. The record in `partition_counts_from_the_first_observed_connection` reported only half of its
 lost bytes, which the new check rejects. It now reports all of them.
+
+## Tests that changed after commit 8dccc11
+
+A model that wrote none of these changes read them, and ran nothing. The other `review-*.md` entries judge further ones.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `refused_rerun_prints_acknowledged.py` | None, but active requests no longer evict an ended one | **It no longer detects AN5.** It checks that the acknowledged ID is listed, which the ended record now satisfies. It should require that there is no `acknowledged` event. It also registers 512,000 requests, but is in the suite `extended` |
+| `refused_registration_stalls_as_no_leader.py`, `refused_rerun_never_confirms_loss.py` | 512,000 requests in place of 100,000; suite `idle` | The assertions are as strict. **The default CI no longer runs them,** so only a unit test of the table covers the refusal. The rerun no longer meets a dropped record |
+| `core_harness.py` | More clients and attempts; the count comes from `cep status` | As strict. It still raises unless the table is full |
+| `evicted_cancellation_resumes_request.py` | A registration causes the eviction | Stricter: it asserts that the record is gone |
+| `lost_second_connection_hangs_transfer.py` | The fault affects all further connections that exist at that time. With more than one, the script raised | As strict: the same duration, timeout and assertion |
+| `caches_outlive_nodes_and_the_leader_and_are_no_copies` | If the direct reads take 1.2 s in total, the holder may send less than the whole file | **Weaker.** The cause is one pull of 1.2 s, and one block was observed, but a slow run now accepts almost 6 MiB. The download before it must still take nothing from the holder |
+| `requests_that_share_no_bytes_finish_in_turn` | It sets `order_unshared` | The same limits. It is new since 8dccc11, and now covers the setting and not the default |
+| `status/tests.rs` | New signatures; a test of the cached counts, and a comparison of window sizes | Stricter |
+| `workers_progress_behind_a_very_slow_holder_link` | Ignored, with other seeds | It is expected to fail, so it guarded no promise. CI no longer notices a fix |
+| Four ignored seeds that were expected to fail; seven scripts that were `open` or `intermittent` | They must pass | Stricter |
+| `queued_worker_reports_a_node_that_answers_nobody` | The holders are partitioned; 2 to 6 pings in place of no request | Looser, as the design now pings a suspect. Any other request still fails it |
+| `full_table_refuses_a_new_request_and_evicts_the_oldest_ended_one` | Separate limits for active and ended requests | As strict, and it checks the order of eviction |
+| `payload_changes_during_final_check.py` | Another program first opens the payload for writing | The same assertions. `final_check_blocks_or_misses_other_programs.py` covers the write monitor |
+| `blocked_files_exceed_thread_limit.py`, `blocked_files_hide_healthy_file.py` | They wait up to 20 s for the exit after the summary | The summary is still due in 30 s. Only a slow exit is newly accepted |
+| `contention.rs`, `holder/progress.rs`, `pool/tests.rs` | New signatures and events | As strict |
+| `blocked_disk_task_does_not_delay_another`, `more_slices_than_one_system_call_takes_are_written_in_order` | Removed with their functions | `executor/tests.rs` covers the first. The store no longer uses vectored writes |
+| `test_a_worker_relays_only_what_it_requests` | The class bound replaces the relay bound; the expected bytes come from the floor, and are no constant | The same property. An error of the floor would cancel out here |
