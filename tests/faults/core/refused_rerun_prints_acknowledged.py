@@ -1,4 +1,4 @@
-"""A rerun that the leader refuses prints `acknowledged`, although the full table has dropped its ended request.
+"""A rerun that the leader refuses prints `acknowledged`.
 
 This is VARIANT=acknowledgement of `refused_rerun_never_confirms_loss.py`.
 """
