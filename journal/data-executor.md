@@ -116,6 +116,19 @@ prototype took 2.15. `Client::read`: 1.29 and 2.69 GB/s. A pipe: 1.40 and 1.50 G
 1.158; 38.2. **`hotspot` at `fast` had the ratio 1.755,** or 1.48 times the time of `control`, against 1.557 in the first run. The cause is unknown: the relay's two changes, those of
 the planner, or noise. With 12 workers on the loaded machine, the ratios were 1.09 and 1.06 before those changes, and 1.07 and 1.13 after them.
 
+Commit 501c5b34 against 8dccc11, alternately on an idle EPYC: scale `small`, seed 911, one run each. No ratio grew by more than the permitted 0.03; `hotspot` came closest, with 0.024.
+The differences include all other changes between those commits.
+
+| Workload | Ratio: 8dccc11, 501c5b34 | Mean wait, s | Workers' CPU seconds per GB |
+|---|---|---|---|
+| `mixed` | 1.147, 1.155 | 11.8, 11.9 | 32.2, 26.4 |
+| `hotspot` | 1.085, 1.109 | 13.4, 13.5 | 25.9, 18.9 |
+| `disjoint` | 1.033, 1.030 | 12.8, 9.8 | 27.0, 20.2 |
+| `weak-uplink` | 1.125, 1.110 | 18.9, 18.9 | 18.2, 14.1 |
+| `failover` | 1.298, 1.294 | 12.5, 12.5 | 33.9, 26.6 |
+
+The mean wait of `disjoint` meets its target of 10 s with `order_unshared=true`, which was then the default. It is now off, and these runs were not repeated without it.
+
 - **A fast worker** is limited by CPU time: verification 21%, new pages 15%, the copies of rustls 10%, the socket 8%, the write 8%, AES 7%.
   Twice the old rate needs about 1.15 s/GB, so the copies in user space would have to go. That needs decryption in place, which rustls does not offer.
 - **A relay** costs the sum of a worker and a holder. Even the prototype's two ends would reach only 0.57 of the old cost.

@@ -39,7 +39,7 @@ could not relay after the tasks have exited.
 
 ## Measurements
 
-All are single runs on cores that other work shared, so only large differences count.
+These are single runs on cores that other work shared, so only large differences count.
 
 `bench/one_host.py --tasks 32 --file-mib 1024` on 8 cores: makespan, CPU seconds per GB, and copies on the link.
 
@@ -53,6 +53,20 @@ All are single runs on cores that other work shared, so only large differences c
 
 - A cached read of 4 KiB from Python takes 68 µs, and a direct one over loopback 265 µs. The first read through the agent takes 600 µs.
 - Two hosts of `mixed --scale site-10`, with 128 tasks each: one receiver per host after 0.4 s, and 1.05 times the floor.
+
+### At full size
+
+`bench/one_host.py --cases together --repeats 2`: 128 tasks and a file of 4 GiB, commit 501c5b34, on an idle 32-core EPYC. Both runs after a warm-up, with the systems alternating.
+
+| System | Makespan, s | CPU seconds per GB | Link copies | Anonymous memory, GB |
+|---|---|---|---|---|
+| Agent | 2.37, 2.40 | 2.31, 2.44 | 1.00 | 4.0 |
+| No agent | 3.07, 3.14 | 4.21, 4.22 | 1.23 | 3.5, 3.7 |
+| nginx cache, whose files on tmpfs are not counted as memory | 2.70, 2.79 | 2.10, 2.14 | 1.01 | 0.4 |
+| Local copy | 0.84, 0.87 | 1.39, 1.42 | | 0.1 |
+
+Both targets are **missed**: the agent takes 0.87 of nginx's time (target: 0.5), and 1.7 times the CPU time of the local copy (target: 1.5).
+`staggered` and `disjoint` have no result at this size; one case with four systems and `--repeats 1` takes over 80 s. [Shared hosts](shared-hosts.md) has the testbed's figures.
 
 ## What stands in the way
 

@@ -41,6 +41,19 @@ With holders that are 30 times faster, unconditional stages took seed 7 from 1.1
 
 The prices and rates are probably wrong in just this case: workers that wait measure low rates. Saturation is measured at the holder, but only after about half a second.
 
+## On new seeds
+
+`compare.py irregular --seeds 101-130 --systems on@model off@model:set=union_stages=false`, commit 501c5b34. The model is deterministic, so each seed ran once.
+
+| Minimum / p50 / p90 / maximum | With stages on workers | Without |
+|---|---|---|
+| Over the class bound | 1.08 / 1.21 / 1.43 / 2.93 | 1.18 / 1.58 / 3.03 / 3.84 |
+| Over the floor | 1.13 / 1.29 / 1.59 / 3.09 | 1.21 / 1.59 / 3.16 / 4.15 |
+| The holders' bytes over one verifiable copy | 1.13 / 1.27 / 1.87 / 2.15 | 1.19 / 1.64 / 2.88 / 5.15 |
+
+With stages, 27 seeds are over 5% faster, and none is over 5% slower. They hardly help on the two worst, which have not been analyzed: seed 124 takes 2.93 times the class bound
+(3.27 without), and seed 121 takes 2.74 (2.68). The next is seed 101, with 1.64.
+
 ## What stands in the way
 
 - The first assignments precede the stages, and holders still send 1.2 to 1.4 copies.

@@ -28,6 +28,21 @@ shorter than their gaps' subtrees, and for the union of shifted selections.
 - The first calibration could choose the racks or the uplinks as the only tight term. Both often stop at their
   limits (10 to 1), so 3 of 40 seeds had no tight term. The slowest download or the first copy is now always one.
 
+## 100 new seeds
+
+`compare.py family --seeds 2001-2100 --systems model`, commit 501c5b34, one deterministic run each. No sample was confirmed on real processes.
+
+| Makespan | Minimum | p50 | p90 | Maximum |
+|---|---|---|---|---|
+| Target over the class bound | 1 | 1.08 | 1.15 | 1.5 |
+| Over the class bound | 1.009 | **1.14** | **1.35** | **2.15** |
+| The same, 63 seeds without bytes between racks | 1.010 | 1.13 | 1.30 | 1.73 |
+| The same, 37 seeds with them | 1.009 | 1.17 | 1.59 | 2.15 |
+| Over the floor | 1.009 | 1.18 | 1.79 | 3.90 |
+
+All three targets are **missed**, and no run is below the bound. The worst seeds are 2096 (2.15), 2040 (1.80), 2092 (1.76), 2058 (1.73), 2050 (1.59) and 2080 (1.54); all but 2058 have racks.
+The planner still ordered unshared requests by default (`order_unshared=true`).
+
 ## Limits
 
 The upload term counts the uplinks of workers that have exited or not yet started. Where it is tight and
