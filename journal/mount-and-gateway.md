@@ -16,8 +16,8 @@ read with zeros. With the holder of the second half of a NetCDF-3 file of ones k
 
 A first trial showed no difference, because its boundary fell into the first page of the library's 8 KiB block.
 
-So files are opened with `FOPEN_DIRECT_IO`: a call of up to 1020 KiB is one request, and fails whole. Larger calls are split by the kernel and can
-still be short. The price is a cache in the process, a context switch for every `read`, and no `MAP_SHARED` before Linux 6.6
+So files are opened with `FOPEN_DIRECT_IO`: a call of up to 1020 KiB is one request, and fails whole. Larger calls are split by the kernel, and need
+[more](review-mount.md#options-for-the-split-read). The price is a cache in the process, a context switch for every `read`, and no `MAP_SHARED` before Linux 6.6
 (`FUSE_DIRECT_IO_ALLOW_MMAP`). `--page-cache` is the other design. Attributes and names are cached by the kernel in both.
 
 ## A 503 reads as values

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use cep_vfs::{CHECK_INTERVAL, Error, FileId, Namespace, OpenFile, Version};
+use cep_vfs::{CHECK_INTERVAL, Error, FileId, Namespace, Version};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags,
     KernelConfig, LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyDirectoryPlus, ReplyEmpty,
@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use crate::MountOptions;
 use crate::inodes::{BLOCK_BYTES, Inode, InodeTable, build_attributes};
 use crate::signals::wait_for_termination;
+use crate::split_reads::FileReader;
 
 /// How long the kernel keeps a name within a version. Names never change, and an invalid version
 /// fails the lookup of its own directory, and every `stat` and `open` below it.
@@ -39,7 +40,7 @@ pub struct Filesystem {
     mounted_at: SystemTime,
     inodes: InodeTable,
     next_handle: AtomicU64,
-    files: Mutex<FxHashMap<FileHandle, (INodeNo, Arc<OpenFile>)>>,
+    files: Mutex<FxHashMap<FileHandle, (INodeNo, Arc<FileReader>)>>,
     /// The versions that each open handle of the root lists.
     root_listings: Mutex<FxHashMap<FileHandle, Arc<[Arc<Version>]>>>,
 }
@@ -74,12 +75,20 @@ impl Filesystem {
     /// Returns the open files whose versions may no longer be read.
     pub async fn list_invalid_open_files(&self) -> Vec<INodeNo> {
         let versions = FxHashMap::from_iter(
-            (self.files.lock().values()).map(|(number, file)| (*number, file.version().clone())),
+            (self.files.lock().values())
+                .map(|(number, reader)| (*number, reader.file.version().clone())),
         );
         let checks = (versions.into_iter()).map(|(number, version)| async move {
             version.check().await.is_err().then_some(number)
         });
         join_all(checks).await.into_iter().flatten().collect()
+    }
+
+    pub fn remove_abandoned_calls(&self) {
+        let files = Vec::from_iter(self.files.lock().values().cloned());
+        for (_, reader) in files {
+            reader.remove_abandoned_calls();
+        }
     }
 
     fn create_handle(&self) -> FileHandle {
@@ -129,7 +138,8 @@ impl Filesystem {
         let inode = self.get_valid_inode(number).await?;
         let file = self.namespace.open_file(&inode.version, &inode.entry);
         let (file, handle) = (file.map_err(|_| Errno::EISDIR)?, self.create_handle());
-        self.files.lock().insert(handle, (number, Arc::new(file)));
+        let reader = Arc::new(FileReader::new(file));
+        self.files.lock().insert(handle, (number, reader));
         Ok(handle)
     }
 
@@ -322,18 +332,24 @@ impl fuser::Filesystem for Adapter {
         offset: u64,
         size: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        lock_owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let thread_id = request.pid();
         let read = |filesystem: Arc<Filesystem>| async move {
-            let (_, file) = filesystem
+            let (_, reader) = filesystem
                 .files
                 .lock()
                 .get(&handle)
                 .cloned()
                 .ok_or(Errno::EBADF)?;
             let range = offset..offset.saturating_add(size.into());
-            file.read(range).await.map_err(|_| Errno::EIO)
+            // The reads of the page cache have no lock owner.
+            let result = match lock_owner {
+                Some(_) => reader.read_for_call(thread_id, range).await,
+                None => reader.file.read(range).await,
+            };
+            result.map_err(|_| Errno::EIO)
         };
         self.execute(request, read, |_, result| match result {
             Ok(parts) => {

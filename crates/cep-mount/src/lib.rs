@@ -2,7 +2,9 @@
 
 mod filesystem;
 mod inodes;
+mod reader_thread;
 mod signals;
+mod split_reads;
 
 use std::io;
 use std::path::Path;
@@ -77,6 +79,7 @@ impl Mount {
         let invalidate_pages = async {
             loop {
                 tokio::time::sleep(CHECK_INTERVAL / 2).await;
+                self.filesystem.remove_abandoned_calls();
                 let (inodes, notifier) = (
                     self.filesystem.list_invalid_open_files().await,
                     self.notifier.clone(),

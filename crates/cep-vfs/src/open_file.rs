@@ -16,7 +16,7 @@ use crate::{Error, Version};
 /// The limit of the read-ahead tasks that one reader keeps running.
 const MAX_READ_AHEAD_COUNT: usize = 32;
 
-/// A file as one reader sees it. Dropping it cancels the read-ahead that no other reader uses.
+/// A file as one reader sees it. Dropping it cancels a long read-ahead that no other reader uses.
 pub struct OpenFile {
     file: Arc<SharedFile>,
     pattern: Mutex<AccessPattern>,

@@ -125,6 +125,9 @@ struct FileState {
 struct Fetch {
     id: u64,
     task: Weak<AbortOnDropHandle<()>>,
+    /// Keeps a read-ahead running without readers if it requests all its bytes at once. Its
+    /// cancellation would save little, and the next reader would fetch those bytes again.
+    _retained_task: Option<FetchTask>,
     remaining: RangeSet,
     /// The end of the furthest read, which paces a read-ahead. A demand fetch has none.
     read_position: Option<watch::Sender<u64>>,
@@ -287,6 +290,8 @@ impl SharedFile {
         state.next_fetch_id += 1;
         let start = ranges.bounds().unwrap_or_default().start;
         let (read_position, positions) = is_read_ahead.then(|| watch::channel(start)).unzip();
+        let is_retained =
+            is_read_ahead && ranges.count() <= self.fetcher.piece_size.get_window_bytes();
         let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
             let result = match positions {
                 Some(positions) => file.transfer_ahead(id, &ranges, positions).await,
@@ -297,6 +302,7 @@ impl SharedFile {
         state.fetches.push(Fetch {
             id,
             task: Arc::downgrade(&task),
+            _retained_task: is_retained.then(|| task.clone()),
             remaining,
             read_position,
             awaited_since: None,

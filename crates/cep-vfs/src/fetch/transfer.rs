@@ -89,6 +89,11 @@ impl PieceSize {
         self.0.load(Ordering::Relaxed)
     }
 
+    /// Returns how many bytes a read-ahead requests at once.
+    pub fn get_window_bytes(&self) -> u64 {
+        self.get_bytes() * MAX_PIECE_COUNT as u64
+    }
+
     fn record_read(&self, byte_count: u64, duration: Duration) {
         let timely_bytes = (byte_count as f64 * PIECE_DURATION.div_duration_f64(duration)) as u64;
         // The rate of a quick read is only a lower bound.

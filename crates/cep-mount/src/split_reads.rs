@@ -1,0 +1,140 @@
+//! Makes a `read` call fail whole, although the kernel splits it into several requests.
+//!
+//! The kernel returns the bytes that precede a failed request, and some programs take a short read
+//! for zeros or for the end of the file. So the first request is answered only when all bytes of the
+//! call are in memory. Where the call's length cannot be known, a later request that fails sends
+//! SIGBUS, as a mapped page does. See `journal/review-mount.md`.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use cep_vfs::{Error, OpenFile};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::reader_thread::{count_read_calls, get_call_length, is_thread_alive};
+
+/// A request has at most 256 pages. One of up to this length is the last of its call.
+const MAX_LAST_REQUEST_BYTES: u64 = 255 * 4096;
+/// The length of the reads that collect the bytes of a call.
+const READ_BYTES: u64 = 1 << 20;
+
+/// A call whose next request is expected at `offset`.
+struct Call {
+    offset: u64,
+    rest: Rest,
+}
+
+enum Rest {
+    Buffered(Buffer),
+    /// The call may have ended. If it has not, its thread has completed `call_count` calls.
+    Unknown {
+        call_count: u64,
+    },
+}
+
+/// Consecutive bytes of a file, up to the offset `end` or the end of the file.
+struct Buffer {
+    parts: VecDeque<Bytes>,
+    end: u64,
+}
+
+impl Buffer {
+    async fn read(file: &OpenFile, range: Range<u64>) -> Result<Self, Error> {
+        let (mut parts, end) = (VecDeque::new(), range.end);
+        for start in (range.start..end.min(file.length())).step_by(READ_BYTES as usize) {
+            parts.extend(file.read(start..end.min(start + READ_BYTES)).await?);
+        }
+        Ok(Self { parts, end })
+    }
+
+    fn take_prefix(&mut self, mut byte_count: usize) -> Vec<Bytes> {
+        let mut prefix = Vec::new();
+        while byte_count > 0
+            && let Some(mut part) = self.parts.pop_front()
+        {
+            if part.len() > byte_count {
+                self.parts.push_front(part.split_off(byte_count));
+            }
+            byte_count -= part.len();
+            prefix.push(part);
+        }
+        prefix
+    }
+}
+
+/// An open file, and the unfinished call of each thread that reads it.
+pub struct FileReader {
+    pub file: OpenFile,
+    calls: Mutex<FxHashMap<u32, Call>>,
+}
+
+impl FileReader {
+    pub fn new(file: OpenFile) -> Self {
+        let calls = Mutex::default();
+        Self { file, calls }
+    }
+
+    /// Answers the request for `range` from a call in which the thread `thread_id` waits.
+    pub async fn read_for_call(
+        &self,
+        thread_id: u32,
+        range: Range<u64>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let call = self.calls.lock().remove(&thread_id);
+        let rest = call.and_then(|call| (call.offset == range.start).then_some(call.rest));
+        let previous_call_count = match rest {
+            Some(Rest::Buffered(buffer)) if range.end <= buffer.end => {
+                return Ok(self.read_buffered(thread_id, range, buffer));
+            }
+            Some(Rest::Unknown { call_count }) => Some(call_count),
+            _ => None,
+        };
+        let request_bytes = range.end - range.start;
+        let may_continue = request_bytes > MAX_LAST_REQUEST_BYTES && range.end < self.file.length();
+        if may_continue && let Some(call_bytes) = get_call_length(thread_id).await {
+            let end = range.start.saturating_add(call_bytes).max(range.end);
+            let buffer = Buffer::read(&self.file, range.start..end).await?;
+            return Ok(self.read_buffered(thread_id, range, buffer));
+        }
+        let result = self.file.read(range.clone()).await;
+        if result.is_err() {
+            if previous_call_count.is_some() && previous_call_count == count_read_calls(thread_id) {
+                send_bus_error(thread_id, range.start);
+            }
+        } else if may_continue && let Some(call_count) = count_read_calls(thread_id) {
+            self.expect_request(thread_id, range.end, Rest::Unknown { call_count });
+        }
+        result
+    }
+
+    fn read_buffered(&self, thread_id: u32, range: Range<u64>, mut buffer: Buffer) -> Vec<Bytes> {
+        let parts = buffer.take_prefix((range.end - range.start) as usize);
+        if !buffer.parts.is_empty() {
+            self.expect_request(thread_id, range.end, Rest::Buffered(buffer));
+        }
+        parts
+    }
+
+    fn expect_request(&self, thread_id: u32, offset: u64, rest: Rest) {
+        self.calls.lock().insert(thread_id, Call { offset, rest });
+    }
+
+    /// Frees the calls of threads that have ended while others keep the file open.
+    pub fn remove_abandoned_calls(&self) {
+        (self.calls.lock()).retain(|thread_id, _| is_thread_alive(*thread_id));
+    }
+}
+
+fn send_bus_error(thread_id: u32, offset: u64) {
+    tracing::warn!(
+        "sending SIGBUS to the thread {thread_id}, whose read would return short at the offset {offset}"
+    );
+    if let Some(id) = i32::try_from(thread_id).ok().and_then(Pid::from_raw)
+        && let Err(error) = kill_process(id, Signal::BUS)
+    {
+        tracing::warn!("cannot send SIGBUS to the thread {thread_id}: {error}");
+    }
+}
