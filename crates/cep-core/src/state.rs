@@ -3,6 +3,7 @@
 mod format_1;
 mod format_2;
 mod format_3;
+mod format_4;
 
 use cep_layout::PeerId;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
@@ -17,6 +18,7 @@ use crate::requests::RequestTable;
 pub use format_1::ClusterStateV1;
 pub use format_2::ClusterStateV2;
 pub use format_3::ClusterStateV3;
+pub use format_4::ClusterStateV4;
 
 /// Everything that survives a scheduler failure. Its serialization is the Raft snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]

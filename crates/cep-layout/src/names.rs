@@ -17,6 +17,16 @@ impl VersionName {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+
+    /// Returns the `NAME` of `NAME@VERSION`.
+    pub fn get_dataset(&self) -> &str {
+        self.0.split_once('@').map_or("", |(dataset, _)| dataset)
+    }
+
+    /// Returns whether this is `NAME@latest`, the alias of the most recently sealed version of `NAME`.
+    pub fn is_latest(&self) -> bool {
+        self.0.ends_with("@latest")
+    }
 }
 
 impl TryFrom<String> for VersionName {

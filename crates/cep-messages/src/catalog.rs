@@ -11,6 +11,7 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::log::UnixSeconds;
 use crate::publication::{LayoutHash, PartNumber, PublicationId, Task, TaskId, TaskResult};
 use crate::replication::{
     BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
@@ -119,6 +120,9 @@ pub enum CatalogCall {
         node: NodeId,
         addresses: Vec<SocketAddr>,
     },
+    /// Finds the version that `NAME@latest` means now: [`CatalogReply::Sealed`]. All other calls take
+    /// names literally, so that a sequence of them never mixes two versions.
+    ResolveLatest(VersionName),
 }
 
 /// The most addresses in [`CatalogCall::SetNodeAddresses`].
@@ -270,6 +274,10 @@ pub struct VersionSummary {
     pub sealed: Option<VersionInfo>,
     /// The number of nodes that have published parts.
     pub node_count: usize,
+    /// The leader's time at the seal. `None` also if a release without seal times has sealed it.
+    pub sealed_at: Option<UnixSeconds>,
+    /// Whether `NAME@latest` means this version.
+    pub is_latest: bool,
 }
 
 /// Parts that a publisher hashes and leaves in a node's data directory.
@@ -439,5 +447,13 @@ pub enum CatalogCommand {
         publication: PublicationId,
         part: Option<PartNumber>,
         layout: LayoutHash,
+    },
+    /// Like [`Self::CommitSeal`], which earlier logs have, and records the order and `time` of the seal.
+    CommitSealWithTime {
+        version: VersionId,
+        attempt: TaskId,
+        revision: u64,
+        digest: Hash,
+        time: UnixSeconds,
     },
 }

@@ -23,6 +23,19 @@ macro_rules! call_catalog {
 }
 pub use crate::call_catalog;
 
+/// Returns the name of the version that `name` means now. It makes a call only for `NAME@latest`.
+///
+/// Call it once for each operation, and pass the result on: the other functions take names literally.
+pub async fn resolve_latest(
+    client: &SchedulerClient,
+    name: &VersionName,
+) -> Result<VersionName, Error> {
+    if !name.is_latest() {
+        return Ok(name.clone());
+    }
+    Ok(call_catalog!(client, CatalogCall::ResolveLatest(name.clone()) => Sealed).name)
+}
+
 /// Looks up `paths` in the sealed version `name`. The empty path is the root directory.
 pub async fn resolve(
     client: &SchedulerClient,

@@ -7,7 +7,7 @@ use cep_layout::{Hash, NodeId, VersionId, VersionName};
 use cep_messages::publication::{PublicationId, TaskId};
 use serde::Deserialize;
 
-use super::{Catalog, NodeRuns, OpenVersion, PublicationRun, SealedVersion};
+use super::{Catalog, NodeRuns, OpenVersion, PublicationRun, SealOrder, SealedVersion};
 
 #[derive(Deserialize)]
 pub(crate) struct CatalogV1 {
@@ -34,6 +34,7 @@ impl From<CatalogV1> for Catalog {
         Self {
             ids: catalog.ids,
             open: open.map(|(id, open)| (id, Arc::new(open.into()))).collect(),
+            seal_order: SealOrder::from_unstamped(&catalog.sealed),
             sealed: catalog.sealed,
             removed_digests: catalog.removed_digests,
             recent_removals: catalog.recent_removals,

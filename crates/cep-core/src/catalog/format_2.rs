@@ -8,7 +8,9 @@ use cep_messages::publication::{PartNumber, PublicationId, TaskId};
 use cep_messages::replication::DrainId;
 use serde::Deserialize;
 
-use super::{Catalog, NodeRuns, OpenVersion, PinnedSegments, PublicationRun, SealedVersion};
+use super::{
+    Catalog, NodeRuns, OpenVersion, PinnedSegments, PublicationRun, SealOrder, SealedVersion,
+};
 
 #[derive(Deserialize)]
 pub(crate) struct CatalogV2 {
@@ -41,6 +43,7 @@ impl From<CatalogV2> for Catalog {
                 .into_iter()
                 .map(|(id, open)| (id, Arc::new(open.into())))
                 .collect(),
+            seal_order: SealOrder::from_unstamped(&catalog.sealed),
             sealed: catalog.sealed,
             removed_digests: catalog.removed_digests,
             recent_removals: catalog.recent_removals,

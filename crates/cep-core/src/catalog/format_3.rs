@@ -9,7 +9,9 @@ use cep_messages::publication::{PartNumber, PublicationId, TaskId};
 use cep_messages::replication::DrainId;
 use serde::Deserialize;
 
-use super::{Catalog, NodeRuns, OpenVersion, PinnedSegments, PublicationRun, SealedVersion};
+use super::{
+    Catalog, NodeRuns, OpenVersion, PinnedSegments, PublicationRun, SealOrder, SealedVersion,
+};
 
 #[derive(Deserialize)]
 pub(crate) struct CatalogV3 {
@@ -31,6 +33,7 @@ impl From<CatalogV3> for Catalog {
             open: (catalog.open.into_iter())
                 .map(|(id, open)| (id, Arc::new(open.into())))
                 .collect(),
+            seal_order: SealOrder::from_unstamped(&catalog.sealed),
             sealed: catalog.sealed,
             removed_digests: catalog.removed_digests,
             recent_removals: catalog.recent_removals,

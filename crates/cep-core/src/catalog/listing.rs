@@ -36,6 +36,8 @@ impl Catalog {
                 node_count: sealed.map_or(open_node_count, |sealed| {
                     sealed.placement.list_holders().len()
                 }),
+                sealed_at: self.seal_order.get_time(version),
+                is_latest: self.find_latest_id(name.get_dataset()) == Some(version),
             }
         });
         summaries.collect()

@@ -10,12 +10,14 @@ mod changes;
 mod format_1;
 mod format_2;
 mod format_3;
+mod format_4;
 mod inventory;
 mod listing;
 mod open;
 mod pinned;
 mod runs;
 mod seal_error;
+mod seal_order;
 mod seals;
 #[cfg(test)]
 mod tests;
@@ -39,11 +41,13 @@ use changes::RecentChanges;
 pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
 pub(crate) use format_3::CatalogV3;
+pub(crate) use format_4::CatalogV4;
 pub use inventory::Inventory;
 pub use open::{OpenVersion, SealedContent};
 use pinned::PinnedSegments;
 pub use runs::{NodeRuns, PublicationRun};
 pub use seal_error::SealError;
+use seal_order::{SealOrder, SealStamp};
 use seals::SealTable;
 
 /// The limit of the open and sealed versions of a cluster.
@@ -74,6 +78,7 @@ pub struct Catalog {
     drains: BTreeMap<NodeId, DrainId>,
     removals: BTreeMap<VersionId, Removal>,
     seals: SealTable,
+    seal_order: SealOrder,
     #[serde(skip)]
     changes: RecentChanges,
 }
@@ -184,7 +189,18 @@ impl Catalog {
                 revision,
                 digest,
             } => {
-                let info = self.commit_seal(version, attempt, revision, digest)?;
+                let info = self.commit_seal(version, attempt, revision, digest, None)?;
+                return Ok(CatalogReply::Sealed(info));
+            }
+            CatalogCommand::CommitSealWithTime {
+                version,
+                attempt,
+                revision,
+                digest,
+                time,
+            } => {
+                let stamp = Some(SealStamp { log_index, time });
+                let info = self.commit_seal(version, attempt, revision, digest, stamp)?;
                 return Ok(CatalogReply::Sealed(info));
             }
             CatalogCommand::AddReplica {
@@ -238,6 +254,8 @@ impl Catalog {
             let is_removed = self.removed_digests.contains_key(name);
             let state = if is_removed {
                 "was removed"
+            } else if name.is_latest() {
+                "is an alias, and this operation needs the name of a version; see `cep ls`"
             } else {
                 "does not exist"
             };
@@ -421,6 +439,7 @@ impl Catalog {
         attempt: TaskId,
         revision: u64,
         digest: Hash,
+        stamp: Option<SealStamp>,
     ) -> Result<VersionInfo, CallError> {
         if let Some(sealed) = self.get_sealed(version) {
             return Ok(sealed.info.clone());
@@ -436,6 +455,7 @@ impl Catalog {
         self.open.remove(&version);
         self.seals.close_version(version);
         let info = manifest.get_version_info(version, name);
+        self.seal_order.insert(&info, stamp);
         self.sealed.insert(
             version,
             SealedVersion {
@@ -480,6 +500,7 @@ impl Catalog {
         let sealed = self.sealed.remove(&version).map(|sealed| sealed.info);
         if let Some(info) = &sealed {
             self.removed_digests.insert(name.clone(), info.digest);
+            self.seal_order.remove(info);
         }
         let removal = Removal {
             sealed,

@@ -63,12 +63,18 @@ impl Log {
 
     /// Opens the version and uploads `content` in two chunks. Returns the command that commits it.
     fn upload(&mut self, content: &SealedContent, attempt: TaskId) -> CatalogCommand {
-        self.apply(CatalogCommand::Open { name: get_name() })
+        self.upload_as(get_name(), content, attempt)
+    }
+
+    fn upload_as(
+        &mut self,
+        name: VersionName,
+        content: &SealedContent,
+        attempt: TaskId,
+    ) -> CatalogCommand {
+        self.apply(CatalogCommand::Open { name: name.clone() })
             .unwrap();
-        let (version, revision) = (
-            self.catalog.find_version(&get_name()).unwrap(),
-            self.last_index,
-        );
+        let (version, revision) = (self.catalog.find_version(&name).unwrap(), self.last_index);
         let encoding = cep_messages::encode(content);
         let chunks = encoding
             .chunks(encoding.len().div_ceil(2))
@@ -514,4 +520,73 @@ fn assembly_numbers_the_parts_across_pages_and_refuses_unsorted_ones() {
         assemble_pages(["b", "a"]),
         "paged: its list of parts is malformed",
     );
+}
+
+#[test]
+fn latest_follows_the_order_of_seals_and_not_names_openings_or_clocks() {
+    let mut log = Log::default();
+    let content = create_content(["a".into()], 1);
+    let parse = |name: &str| name.parse::<VersionName>().unwrap();
+    let find_latest = |log: &Log| {
+        let sealed = log.catalog.resolve_latest(&parse("ocean@latest"));
+        sealed.map(|sealed| sealed.info.name.to_string())
+    };
+    let add_time = |commit, time| match commit {
+        CatalogCommand::CommitSeal {
+            version,
+            attempt,
+            revision,
+            digest,
+        } => CatalogCommand::CommitSealWithTime {
+            version,
+            attempt,
+            revision,
+            digest,
+            time,
+        },
+        _ => unreachable!(),
+    };
+    let [old_b, old_a, late, early, other] =
+        ["ocean@b", "ocean@a", "ocean@0", "ocean@z", "ocean2@v"]
+            .map(|name| log.upload_as(parse(name), &content, ATTEMPT));
+    assert_error(find_latest(&log), "ocean has no sealed version");
+
+    // The seals of earlier releases count in the order of their openings.
+    log.apply(old_a).unwrap();
+    log.apply(old_b).unwrap();
+    assert_eq!(find_latest(&log).unwrap(), "ocean@a");
+    log.apply(add_time(early.clone(), 200)).unwrap();
+    log.apply(add_time(late, 100)).unwrap();
+    log.apply(add_time(early, 300)).unwrap();
+    log.apply(add_time(other, 400)).unwrap();
+    let rows = log.catalog.list_versions(None).into_iter();
+    assert_eq!(
+        Vec::from_iter(rows.map(|row| (row.sealed_at, row.is_latest))),
+        [
+            (Some(400), true),
+            (Some(100), true),
+            (None, false),
+            (None, false),
+            (Some(200), false)
+        ]
+    );
+    for (nonce, expected) in (0..).zip(["ocean@0", "ocean@z", "ocean@a", "ocean@b"]) {
+        assert_eq!(find_latest(&log).unwrap(), expected);
+        let name = parse(expected);
+        log.apply(CatalogCommand::Remove { name, nonce }).unwrap();
+    }
+    assert_error(find_latest(&log), "ocean has no sealed version");
+
+    assert_error(
+        log.catalog.check_not_reserved(&parse("ocean@latest")),
+        "alias",
+    );
+    let [literal, newer] =
+        ["ocean@latest", "ocean@new"].map(|name| log.upload_as(parse(name), &content, ATTEMPT));
+    log.apply(literal).unwrap();
+    log.apply(add_time(newer, 500)).unwrap();
+    assert_eq!(find_latest(&log).unwrap(), "ocean@latest");
+    log.catalog
+        .check_not_reserved(&parse("ocean@latest"))
+        .unwrap();
 }

@@ -73,6 +73,7 @@ impl CatalogService {
         check_role(identity, &call)?;
         match call {
             CatalogCall::Resolve { name, paths } => self.resolve_paths(&name, &paths).await,
+            CatalogCall::ResolveLatest(name) => self.resolve_latest(&name).await,
             CatalogCall::GetRecords {
                 version,
                 selection,
@@ -267,6 +268,7 @@ impl TaskError {
 fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> {
     let (operation, required_role) = match call {
         CatalogCall::Resolve { .. }
+        | CatalogCall::ResolveLatest(_)
         | CatalogCall::GetRecords { .. }
         | CatalogCall::GetSegmentRecord { .. }
         | CatalogCall::ListVersions { .. }

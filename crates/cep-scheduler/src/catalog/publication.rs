@@ -62,6 +62,9 @@ impl CatalogService {
         // The log refuses it too, but only after the version has been opened.
         self.raft
             .read(|state| state.catalog.check_not_draining(request.node))?;
+        // The log cannot refuse this name, since it must replay the commands of earlier releases.
+        self.raft
+            .read(|state| state.catalog.check_not_reserved(&request.name))?;
         let (name, nonce) = (request.name.clone(), rand::random());
         self.propose(CatalogCommand::OpenWithNonce { name, nonce })
             .await

@@ -26,6 +26,15 @@ impl CatalogService {
         Ok(CatalogReply::Resolved(resolution))
     }
 
+    /// The read is linearizable, so the result is at least as recent as every acknowledged seal.
+    pub(super) async fn resolve_latest(
+        &self,
+        name: &VersionName,
+    ) -> Result<CatalogReply, CallError> {
+        let info = self.read_linearizably(|catalog| Ok(catalog.resolve_latest(name)?.info.clone()));
+        info.await?.map(CatalogReply::Sealed)
+    }
+
     pub(super) async fn list_records(
         &self,
         version: VersionId,

@@ -197,11 +197,12 @@ impl CatalogService {
         });
         let revision = open.revision;
         match self
-            .propose(CatalogCommand::CommitSeal {
+            .propose(CatalogCommand::CommitSealWithTime {
                 version,
                 attempt,
                 revision,
                 digest,
+                time: cep_transport::get_unix_milliseconds() / 1000,
             })
             .await?
         {

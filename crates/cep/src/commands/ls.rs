@@ -1,5 +1,7 @@
 //! `cep ls`.
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::Result;
 use cep_layout::{NodeId, VersionName, trim_path};
 use cep_messages::catalog::VersionSummary;
@@ -60,7 +62,7 @@ async fn list_versions(client: &SchedulerClient, is_json: bool) -> Result<()> {
     if is_json {
         print_json(&versions.iter().map(convert_to_json).collect::<Vec<_>>());
     } else {
-        let header = ["VERSION", "STATE", "FILES", "BYTES", "DIGEST"];
+        let header = ["VERSION", "STATE", "FILES", "BYTES", "DIGEST", "SEALED"];
         print_line(format_table(header, versions.iter().map(convert_to_row)));
     }
     Ok(())
@@ -74,10 +76,17 @@ fn convert_to_json(version: &VersionSummary) -> serde_json::Value {
         "file_count": sealed.map(|info| info.file_count),
         "byte_count": sealed.map(|info| info.byte_count),
         "digest": sealed.map(|info| info.format_digest()),
+        "sealed_at": format_seal_time(version),
+        "is_latest": version.is_latest,
     })
 }
 
-fn convert_to_row(version: &VersionSummary) -> [String; 5] {
+fn format_seal_time(version: &VersionSummary) -> Option<String> {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(version.sealed_at?);
+    Some(humantime::format_rfc3339_seconds(time).to_string())
+}
+
+fn convert_to_row(version: &VersionSummary) -> [String; 6] {
     let name = version.name.to_string();
     match &version.sealed {
         Some(info) => [
@@ -86,8 +95,9 @@ fn convert_to_row(version: &VersionSummary) -> [String; 5] {
             info.file_count.to_string(),
             info.byte_count.to_string(),
             info.format_digest(),
+            format_seal_time(version).unwrap_or_else(|| "-".to_owned()),
         ],
-        None => [&name, "open", "-", "-", "-"].map(str::to_owned),
+        None => [&name, "open", "-", "-", "-", "-"].map(str::to_owned),
     }
 }
 

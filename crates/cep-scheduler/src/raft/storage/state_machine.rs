@@ -11,11 +11,7 @@ use std::{
     },
 };
 
-use cep_core::{
-    catalog::SealedContent,
-    recovery::History,
-    state::{ClusterState, ClusterStateV3},
-};
+use cep_core::{catalog::SealedContent, recovery::History, state::ClusterState};
 use cep_messages::{
     DecodeError,
     catalog::CatalogCommand,
@@ -86,9 +82,12 @@ impl AppliedState {
         }))
     }
 
-    /// Like [`Self::convert_encoding`], for format 3, which has all fields.
-    pub(super) fn convert_format_3(bytes: &[u8]) -> Result<Vec<u8>, FormatError> {
-        let (metadata, cluster, history, credential_names): (_, ClusterStateV3, _, _) =
+    /// Like [`Self::convert_encoding`], for the formats from 3 on, which have all fields.
+    pub(super) fn convert_cluster_state<T>(bytes: &[u8]) -> Result<Vec<u8>, FormatError>
+    where
+        T: DeserializeOwned + Into<ClusterState>,
+    {
+        let (metadata, cluster, history, credential_names): (_, T, _, _) =
             cep_messages::decode(bytes)?;
         Ok(cep_messages::encode(&Self {
             meta: SnapshotMeta::default(),
@@ -233,9 +232,14 @@ impl Shared {
 
     /// Decodes the manifest that `command` commits, if it does. Keep the result until it is applied.
     fn prepare_seal(&self, command: &Command) -> Option<Arc<SealedContent>> {
-        let &Command::Catalog(CatalogCommand::CommitSeal {
-            version, attempt, ..
-        }) = command
+        let &Command::Catalog(
+            CatalogCommand::CommitSeal {
+                version, attempt, ..
+            }
+            | CatalogCommand::CommitSealWithTime {
+                version, attempt, ..
+            },
+        ) = command
         else {
             return None;
         };

@@ -1,0 +1,95 @@
+//! The order and the times of the seals, and the meaning of `NAME@latest`.
+//!
+//! The log index orders seals, since the clocks of two leaders can differ. Snapshots up to format 4
+//! have neither for a seal. Such versions precede all others, in the order of their opening. That also
+//! holds if their seal is replayed from the log, so the order does not depend on where a replica's
+//! snapshot ends.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cep_layout::{VersionId, VersionInfo, VersionName};
+use cep_messages::log::UnixSeconds;
+use cep_messages::session::CallError;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, SealedVersion};
+
+/// When a version was sealed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct SealStamp {
+    pub log_index: u64,
+    pub time: UnixSeconds,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct SealOrder {
+    stamps: BTreeMap<VersionId, SealStamp>,
+    /// The sealed versions of each `NAME`, with the log indexes of their stamps.
+    datasets: BTreeMap<String, BTreeSet<(Option<u64>, VersionId)>>,
+}
+
+impl SealOrder {
+    /// Returns the order of the `sealed` versions of a snapshot without stamps.
+    pub(super) fn from_unstamped(sealed: &BTreeMap<VersionId, SealedVersion>) -> Self {
+        let mut order = Self::default();
+        for version in sealed.values() {
+            order.insert(&version.info, None);
+        }
+        order
+    }
+
+    pub(super) fn insert(&mut self, version: &VersionInfo, stamp: Option<SealStamp>) {
+        self.stamps.extend(stamp.map(|stamp| (version.id, stamp)));
+        let versions = self.datasets.entry(version.name.get_dataset().to_owned());
+        (versions.or_default()).insert((stamp.map(|stamp| stamp.log_index), version.id));
+    }
+
+    pub(super) fn remove(&mut self, version: &VersionInfo) {
+        let log_index = self.stamps.remove(&version.id).map(|stamp| stamp.log_index);
+        let dataset = version.name.get_dataset();
+        if let Some(versions) = self.datasets.get_mut(dataset) {
+            versions.remove(&(log_index, version.id));
+            if versions.is_empty() {
+                self.datasets.remove(dataset);
+            }
+        }
+    }
+
+    pub(super) fn get_time(&self, version: VersionId) -> Option<UnixSeconds> {
+        self.stamps.get(&version).map(|stamp| stamp.time)
+    }
+}
+
+impl Catalog {
+    /// Like [`Self::find_sealed`], but `NAME@latest` is the most recently sealed version of `NAME`.
+    pub fn resolve_latest(&self, name: &VersionName) -> Result<&SealedVersion, CallError> {
+        if !name.is_latest() || self.ids.contains_key(name) {
+            return self.find_sealed(name);
+        }
+        let dataset = name.get_dataset();
+        self.require_sealed(self.find_latest_id(dataset).ok_or_else(|| {
+            CallError::NotFound(format!(
+                "version {name} does not exist: {dataset} has no sealed version"
+            ))
+        })?)
+    }
+
+    /// Fails if a publication into `name` would create a version named `latest`.
+    pub fn check_not_reserved(&self, name: &VersionName) -> Result<(), CallError> {
+        if name.is_latest() && !self.ids.contains_key(name) {
+            return Err(CallError::Invalid(format!(
+                "cannot publish {name}: `latest` is the alias of the most recently sealed version; \
+                 publish under another version name"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the version that `latest` means for `dataset`. A stored version with that name,
+    /// which earlier releases allowed, takes precedence.
+    pub(super) fn find_latest_id(&self, dataset: &str) -> Option<VersionId> {
+        let literal_name: VersionName = format!("{dataset}@latest").parse().ok()?;
+        let find_most_recent = || Some(self.seal_order.datasets.get(dataset)?.last()?.1);
+        (self.ids.get(&literal_name).copied()).or_else(find_most_recent)
+    }
+}
