@@ -158,9 +158,6 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add("--cache-directory", type=Path, default=TARGET_DIRECTORY / "workloads")
     separator_index = [*sys.argv, "--"].index("--")
     arguments = parser.parse_args(sys.argv[1:separator_index])
-    is_modelled = any(system.adapter == "model" for system in arguments.systems)
-    if is_modelled and SCALES[arguments.scale].tasks_per_host > 1:
-        parser.error(f"scale {arguments.scale} has shared hosts, which the link model lacks")
     arguments.racks = parse_rack_arguments(parser, arguments)
     return arguments, sys.argv[separator_index + 1 :]
 

@@ -72,6 +72,7 @@ pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
         let context = || format!("cannot read workload {}", path.display());
         let bytes = std::fs::read(path).with_context(context)?;
         let workload: Workload = serde_json::from_slice(&bytes).with_context(context)?;
+        let workload = workload.merge_hosts()?;
         let mut summary = simulate(&workload, &Dataset::seal(&workload, vec![0])?, &options)?;
         if !arguments.list_completions {
             summary.completion_s.clear();

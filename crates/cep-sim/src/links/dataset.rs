@@ -68,22 +68,29 @@ impl Dataset {
                     address: get_address(host),
                 }));
             }
-            let items = split_by_file(&self.file_starts, &node.extent);
-            let selection = items.and_then(Selection::new).map_err(|cause| {
-                let worker = node.id.clone();
-                WorkloadError::InvalidSelection { worker, cause }
-            })?;
             Ok(Registration::Worker(WorkerRegistration {
                 job: node.job.clone(),
                 request: RequestId(host as u64),
                 version: VERSION,
-                selection: Arc::new(selection),
+                selection: self.build_selection(node, &node.extent)?,
                 address: Some(get_address(host)),
                 is_delegated: false,
             }))
         };
         let nodes = workload.holders.par_iter().chain(&workload.workers);
         nodes.enumerate().map(register_node).collect()
+    }
+
+    pub(super) fn build_selection(
+        &self,
+        worker: &Node,
+        extent: &Extent,
+    ) -> Result<Arc<Selection>, WorkloadError> {
+        let selection = split_by_file(&self.file_starts, extent).and_then(Selection::new);
+        selection.map(Arc::new).map_err(|cause| {
+            let worker = worker.id.clone();
+            WorkloadError::InvalidSelection { worker, cause }
+        })
     }
 
     /// Returns the report with which `holder` starts a session.

@@ -4,6 +4,7 @@
 //! Pulls, responses, handshakes and session messages all wait in the queues of the links that they
 //! cross. Responses have the size of their real proofs. The model has no disk or worker CPU.
 
+mod agents;
 mod dataset;
 mod events;
 mod messages;
@@ -21,10 +22,11 @@ mod worker;
 mod workload;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::catalog::SealError;
-use cep_layout::LayoutError;
+use cep_layout::{LayoutError, Selection};
 use cep_messages::session::CallError;
 pub use dataset::Dataset;
 pub use events::EventQueue;
@@ -40,7 +42,7 @@ use seal::VERSION;
 use statistics::Statistics;
 pub use statistics::Summary;
 use tcp::Socket;
-pub use workload::{Fault, FaultAction, Node, Rack, Workload};
+pub use workload::{Fault, FaultAction, Node, Rack, SharedHost, Workload};
 
 /// A run ends at this multiple of the floor, after the last fault.
 const TIME_LIMIT_OVER_FLOOR: u32 = 20;
@@ -95,6 +97,8 @@ pub enum WorkloadError {
     UnknownTarget(String),
     #[error("a node has the rack {0:?}, which is not in `racks`")]
     UnknownRack(String),
+    #[error("a worker has the host {0:?}, which is not in `hosts`")]
+    UnknownHost(String),
     #[error(transparent)]
     Layout(#[from] LayoutError),
     #[error("cannot seal the holders' extents: {0}")]
@@ -106,6 +110,8 @@ pub enum WorkloadError {
 enum Event {
     HostStart(HostIndex),
     HostStop(HostIndex),
+    /// A shared host starts a receiver for a larger selection.
+    Replacement(HostIndex, Arc<Selection>),
     /// The workload's fault with this index begins.
     Fault(usize),
     LeaseCheck(HostIndex),
@@ -198,8 +204,15 @@ impl Simulation<'_> {
         self.record_sample();
         (0..self.workload.holders.len()).for_each(|holder| self.start_host(holder));
         for (index, worker) in (self.workload.holders.len()..).zip(&self.workload.workers) {
-            self.queue
-                .schedule_at(worker.start + STARTUP_TIME, Event::HostStart(index));
+            if worker.unions.is_empty() {
+                self.queue
+                    .schedule_at(worker.start + STARTUP_TIME, Event::HostStart(index));
+            }
+            for (start, extent) in &worker.unions {
+                let selection = self.dataset.build_selection(worker, extent)?;
+                self.queue
+                    .schedule_at(*start + STARTUP_TIME, Event::Replacement(index, selection));
+            }
         }
         for (index, fault) in self.workload.faults.iter().enumerate() {
             if fault.target != "leader" && self.workload.find_host(&fault.target).is_none() {
@@ -233,6 +246,7 @@ impl Simulation<'_> {
             _ if resume_at > self.queue.now() => self.queue.schedule_at(resume_at, event),
             Event::HostStart(host) => self.start_host(host),
             Event::HostStop(host) => self.stop_host(host),
+            Event::Replacement(host, selection) => self.replace_receiver(host, selection),
             Event::Fault(index) => self.start_fault(index),
             Event::LeaseCheck(host) => self.expire_leases(host),
             Event::Election => self.elect_leader(),

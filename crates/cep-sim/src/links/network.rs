@@ -99,6 +99,8 @@ impl Route {
 
 pub(super) struct Network {
     pub hosts: Vec<Duplex>,
+    /// The index in `hosts` of each node. The receivers of a shared host are adjacent, and have the same.
+    link_indexes: Vec<usize>,
     pub racks: Vec<Duplex>,
     host_racks: Vec<Option<usize>>,
     latency: Duration,
@@ -114,10 +116,21 @@ impl Network {
             let index = workload.racks.iter().position(|rack| rack.id == *id);
             index.ok_or_else(|| WorkloadError::UnknownRack(id.clone()))
         };
+        let (mut hosts, mut link_indexes) = (Vec::new(), Vec::new());
+        let mut previous_host = None;
+        for node in workload.iter_nodes() {
+            if node.host.is_none() || node.host.as_ref() != previous_host {
+                hosts.push(create_duplex(
+                    node.upload_bytes_per_s,
+                    node.download_bytes_per_s,
+                ));
+            }
+            previous_host = node.host.as_ref();
+            link_indexes.push(hosts.len() - 1);
+        }
         Ok(Self {
-            hosts: (workload.iter_nodes())
-                .map(|node| create_duplex(node.upload_bytes_per_s, node.download_bytes_per_s))
-                .collect(),
+            hosts,
+            link_indexes,
             racks: (workload.racks.iter())
                 .map(|rack| create_duplex(rack.upload_bytes_per_s, rack.download_bytes_per_s))
                 .collect(),
@@ -126,6 +139,10 @@ impl Network {
                 .collect::<Result<_, _>>()?,
             latency,
         })
+    }
+
+    pub fn get_uplink(&self, host: HostIndex) -> &Link {
+        &self.hosts[self.link_indexes[host]].up
     }
 
     /// Moves a message until it has to wait. Returns the time until it arrives if `route` is then
@@ -154,13 +171,15 @@ impl Network {
     fn find_next_link(&mut self, route: &Route) -> Option<&mut Link> {
         let [source_rack, destination_rack] =
             [route.source, route.destination].map(|host| self.host_racks[host?]);
+        let [source, destination] =
+            [route.source, route.destination].map(|host| Some(self.link_indexes[host?]));
         match route.hop_count {
-            _ if route.source == route.destination => None,
-            0 => Some(&mut self.hosts[route.source?].up),
+            _ if source == destination => None,
+            0 => Some(&mut self.hosts[source?].up),
             1 | 2 if source_rack == destination_rack => None,
             1 => Some(&mut self.racks[source_rack?].up),
             2 => Some(&mut self.racks[destination_rack?].down),
-            _ => Some(&mut self.hosts[route.destination?].down),
+            _ => Some(&mut self.hosts[destination?].down),
         }
     }
 }

@@ -37,6 +37,8 @@ pub(super) struct Host<'a> {
     pub completed_at: Option<Duration>,
     /// Whether a permanent fault has ended its request.
     pub is_excluded: bool,
+    /// The number of [`Node::unions`] that have had a receiver.
+    started_union_count: usize,
 }
 
 impl<'a> Host<'a> {
@@ -51,6 +53,7 @@ impl<'a> Host<'a> {
             paused_until: Duration::ZERO,
             completed_at: None,
             is_excluded: false,
+            started_union_count: 0,
         }
     }
 
@@ -115,6 +118,19 @@ impl Simulation<'_> {
         };
         self.hosts[host].send_queue = SendQueue::default();
         self.hosts[host].process = Some(self.start_peer(host, registration, receiver));
+    }
+
+    /// Replaces the receiver of a shared host. The next one has its bytes, but not its assignments.
+    pub(super) fn replace_receiver(&mut self, index: HostIndex, selection: Arc<Selection>) {
+        self.stop_host(index);
+        let host = &mut self.hosts[index];
+        if let Registration::Worker(worker) = &mut host.registration {
+            // The log refuses another selection under the same request ID.
+            worker.request.0 += u64::from(host.started_union_count > 0) << u32::BITS;
+            worker.selection = selection;
+        }
+        host.started_union_count += 1;
+        self.start_host(index);
     }
 
     fn start_stage(
@@ -204,7 +220,8 @@ impl Simulation<'_> {
 
     pub(super) fn send_report(&mut self, index: PeerIndex, mut report: Report) {
         if let Report::Worker(WorkerReport::Snapshot(snapshot)) = &mut report {
-            snapshot.can_stage = self.options.window_share.is_none();
+            let is_agent = self.hosts[self.peers[index].host].node.host.is_some();
+            snapshot.can_stage = self.options.window_share.is_none() && !is_agent;
         }
         self.send_to_leader(index, SessionInput::Report(report));
     }
@@ -253,12 +270,18 @@ impl Simulation<'_> {
     }
 
     pub(super) fn handle_completion(&mut self, index: PeerIndex) {
-        let host = self.peers[index].host;
-        if self.hosts[host].process == Some(index) && self.hosts[host].completed_at.is_none() {
-            self.hosts[host].completed_at = Some(self.queue.now());
+        let host_index = self.peers[index].host;
+        let host = &mut self.hosts[host_index];
+        let is_last =
+            host.process == Some(index) && host.started_union_count == host.node.unions.len();
+        if is_last && host.completed_at.is_none() {
+            host.completed_at = Some(self.queue.now());
             self.incomplete_count -= 1;
-            let delay = EXIT_DELAY + self.options.linger;
-            self.queue.schedule_after(delay, Event::HostStop(host));
+            // An agent goes on relaying.
+            if host.node.host.is_none() {
+                let delay = EXIT_DELAY + self.options.linger;
+                (self.queue).schedule_after(delay, Event::HostStop(host_index));
+            }
         }
     }
 

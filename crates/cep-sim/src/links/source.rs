@@ -184,7 +184,7 @@ impl Simulation<'_> {
         loop {
             let (send_queue, link) = (
                 &mut self.hosts[host].send_queue,
-                &self.network.hosts[host].up,
+                self.network.get_uplink(host),
             );
             let Some((share, &key, _)) = send_queue.pulls.get_first() else {
                 send_queue.busy_time += send_queue.get_busy_duration(now);

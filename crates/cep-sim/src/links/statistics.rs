@@ -42,6 +42,8 @@ pub struct Summary {
     pub slowest_workers: Vec<(String, f64, f64, f64)>,
     /// The time that each holder's uplink has spent sending.
     pub holder_upload_s: Vec<f64>,
+    /// The same for each rack's uplink and downlink.
+    pub rack_busy_s: Vec<[f64; 2]>,
     /// For each timeline interval, the percentages of the capacity that was used: of the holders'
     /// uplinks, the workers' uplinks, the workers' downlinks, and the racks' downlinks.
     pub timeline: Vec<[u32; 4]>,
@@ -63,6 +65,10 @@ pub(super) struct Statistics {
 
 fn round_seconds(seconds: f64) -> f64 {
     (seconds * 1e3).round() / 1e3
+}
+
+fn get_busy_s(link: &Link) -> f64 {
+    round_seconds(link.carried_bytes as f64 / link.bytes_per_s)
 }
 
 impl Simulation<'_> {
@@ -155,7 +161,10 @@ impl Simulation<'_> {
                 .map(describe_worker)
                 .collect(),
             holder_upload_s: (self.network.hosts[..holder_count].iter())
-                .map(|link| round_seconds(link.up.carried_bytes as f64 / link.up.bytes_per_s))
+                .map(|link| get_busy_s(&link.up))
+                .collect(),
+            rack_busy_s: (self.network.racks.iter())
+                .map(|link| [&link.up, &link.down].map(get_busy_s))
                 .collect(),
             timeline: self.build_timeline(),
             bottleneck_counts: self.statistics.bottleneck_counts.clone(),

@@ -71,6 +71,23 @@ fn a_rack_link_limits_only_the_traffic_between_racks() {
 }
 
 #[test]
+fn a_shared_host_receives_the_union_of_each_job_once() {
+    let workers = [0, 1, 2, 6].map(|start| json!([[start * MB, 2 * MB]]));
+    let mut workload = build_workload(&[json!([[0, 8 * MB]])], &workers, json!([]));
+    let host = json!({"id": "c0", "upload_bytes_per_s": MB, "download_bytes_per_s": MB / 2});
+    workload.hosts.push(serde_json::from_value(host).unwrap());
+    for worker in &mut workload.workers {
+        worker.host = Some("c0".to_owned());
+    }
+    workload.workers[2].start = Duration::from_secs(1);
+    workload.workers[3].job = "other".parse().unwrap();
+    let summary = run(&workload.merge_hosts().unwrap(), vec![0]);
+    assert!(summary.completion_s.keys().eq(["c0", "c0-1"]));
+    assert_eq!(summary.worker_received_bytes / MB, 6, "{summary:?}");
+    assert!(summary.makespan_s > Some(12.0), "{summary:?}");
+}
+
+#[test]
 fn the_leader_names_the_limiting_resource() {
     let to_rate = |bytes_per_s: u64| bytes_per_s.try_into().unwrap();
     let quarters: Vec<_> = (0..4)

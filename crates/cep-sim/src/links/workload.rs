@@ -24,6 +24,8 @@ pub struct Workload {
     pub faults: Vec<Fault>,
     #[serde(default)]
     pub racks: Vec<Rack>,
+    #[serde(default)]
+    pub hosts: Vec<SharedHost>,
     /// `bench/testbed/compare.py` adds it to its workload files.
     floor: Option<Floor>,
 }
@@ -60,6 +62,15 @@ pub struct Rack {
     pub download_bytes_per_s: NonZeroU64,
 }
 
+/// One link for all workers that name it.
+#[derive(Clone, Debug, Deserialize)]
+pub struct SharedHost {
+    pub id: String,
+    pub upload_bytes_per_s: NonZeroU64,
+    pub download_bytes_per_s: NonZeroU64,
+    pub rack: Option<String>,
+}
+
 /// A holder and the bytes that it stores, or a worker and the bytes that it requests.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Node {
@@ -77,6 +88,11 @@ pub struct Node {
     pub rack: Option<String>,
     #[serde(default)]
     pub job: JobName,
+    /// The ID of its shared host. See [`Workload::merge_hosts`].
+    pub host: Option<String>,
+    /// The start and the selection of each successive receiver of a shared host. The last is `extent`.
+    #[serde(skip)]
+    pub unions: Vec<(Duration, Extent)>,
 }
 
 impl Node {
