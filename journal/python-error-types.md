@@ -28,3 +28,13 @@ sweep reported `key in mapper` as False.
 `Failed` of kind `Retry`. The error therefore carries a `LossReport` as typed details, which is also what a warning logs. The first
 version listed nothing for a direct read that no leader had ever acknowledged, since only a scheduled request makes reports. Such a read now lists its
 bytes in the segments whose holders are all failing. That includes blocks of such a segment that arrived before the failure.
+
+## Later: no dependence on imports, and no patch at import
+
+The filesystem's conversion still depended on `sys.modules`. It now depends on the installed zarr alone, so a program sees one type from
+start to end. The client and the dataset functions keep `OSError` there. Only a zarr 2 that appears after `import cep` is still found by
+its import, since the alternative is fill values.
+
+No patched method could go: each ignores exceptions of any type, and fsspec has no hook by which a target learns of the layer above it.
+They are now applied when a program creates a filesystem. `read_dataset`, `DatasetReader` and the xarray engine use the same cached
+instance without them. A subclass for those callers was rejected, since fsspec would give it a second instance cache and so a second client.

@@ -20,8 +20,9 @@ from cep.errors import InvalidRequestError
 # ruff: noqa: ANN401
 
 
+@functools.cache
 def patch_fsspec() -> None:
-    """Applies the patches for the whole process."""
+    """Applies the patches for the whole process, once."""
     for name in ("exists", "isfile", "isdir"):
         setattr(CachingFileSystem, name, _wrap_existence_check(name))
     for layer in (WholeFileCacheFileSystem, CachingFileSystem, ReferenceFileSystem):

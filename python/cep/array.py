@@ -13,7 +13,7 @@ from cep._indexes import Indexes
 from cep._strided import StoredArray
 from cep.client import get_cached_size
 from cep.errors import InvalidRequestError
-from cep.filesystem import CepFileSystem
+from cep.filesystem import get_shared_filesystem
 
 
 def read_array(
@@ -47,7 +47,7 @@ def read_array(
     if order not in ("C", "F"):
         raise InvalidRequestError(f"order is {order!r}; expected 'C' or 'F'")
 
-    client = CepFileSystem(config).client
+    client = get_shared_filesystem(config).client
     # A wrong shape or dtype would otherwise go unnoticed whenever the slice fits the file.
     end = offset + math.prod(lengths) * dtype.itemsize
     if (size := get_cached_size(client, url)) is not None and end > size:

@@ -21,7 +21,7 @@ from cep._monitor import monitor_availability
 from cep._storage import ClusterStorage
 from cep._tiles import list_tile_selections, load_arrays
 from cep.errors import InvalidRequestError, PathNotFoundError
-from cep.filesystem import CepFileSystem
+from cep.filesystem import CepFileSystem, get_shared_filesystem
 
 
 def read_dataset(
@@ -95,7 +95,7 @@ class DatasetReader(ExitStack):
         **decode_options: Any,
     ) -> None:
         super().__init__()
-        filesystem = CepFileSystem(**{"config": config, **(storage_options or {})})
+        filesystem = get_shared_filesystem(config, storage_options)
         self._storage = ClusterStorage(filesystem.client)
         is_ordered = concat_dim is not None
         urls = expand_urls(filesystem, list_urls(url, is_ordered), is_ordered)

@@ -105,7 +105,7 @@ class UnavailableError(_RangeError):
 
 @contextmanager
 def prevent_zarr_2_fill_values() -> Iterator[None]:
-    """Raises a failure as a `RuntimeError` that is no `OSError`, if zarr-python 2 is loaded.
+    """Raises a failure as a `RuntimeError` that is no `OSError`, if zarr-python 2 is installed.
 
     It keeps its class and attributes, unless that library was installed after `import cep`.
     """
@@ -114,7 +114,8 @@ def prevent_zarr_2_fill_values() -> Iterator[None]:
     except (PathNotFoundError, PathIsDirectoryError):
         raise
     except CepError as error:
-        if not getattr(sys.modules.get("zarr"), "__version__", "").startswith("2."):
+        loaded_version = getattr(sys.modules.get("zarr"), "__version__", "")
+        if issubclass(CepError, OSError) and not loaded_version.startswith("2."):
             raise
         types = (item for item in type(error).__mro__ if not issubclass(item, OSError))
         error_type = next((item for item in types if issubclass(item, CepError)), RuntimeError)

@@ -4,6 +4,7 @@
 # ruff: noqa: ANN401
 
 import asyncio
+import datetime
 import errno
 import fcntl
 import hashlib
@@ -11,7 +12,7 @@ import inspect
 import os
 import tempfile
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, NoReturn
@@ -39,6 +40,7 @@ from cep.errors import (
     InvalidRequestError,
     PathIsDirectoryError,
     PathNotFoundError,
+    VersionNotFoundError,
     VersionRemovedError,
     prevent_zarr_2_fill_values,
 )
@@ -50,6 +52,9 @@ _MAX_BUFFERED_FILE_BYTES = 4 * 1024 * 1024
 # would transfer all of it, so the filesystem uses its own cache instead.
 _XARRAY_DEFAULT_CACHE = ("blockcache", 4 * 1024 * 1024)
 
+_READ_ONLY_MESSAGE = "cep:// is read-only, so write local files and publish them with cep.Client"
+_FIRST_MODIFICATION_TIME = datetime.datetime(2000, 1, 1, tzinfo=datetime.timezone.utc)
+
 _Bounds = int | None | Iterable[int | None]
 
 
@@ -60,6 +65,10 @@ class _ConfiguredType(type(AsyncFileSystem)):  # type: ignore[misc]
     """
 
     def __call__(cls, config: PathArgument | None = None, **options: Any) -> Any:
+        patch_fsspec()
+        return _ConfiguredType.get_instance(cls, config, **options)
+
+    def get_instance(cls, config: PathArgument | None = None, **options: Any) -> Any:
         config = find_config(config or fsspec_settings.get("cep", {}).get("config"))
         options["_config_hash"] = None
         # The client reports an error or, if it was unpickled, uses `CEP_CONFIG`.
@@ -158,6 +167,13 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         with prevent_zarr_2_fill_values():
             return self.client.binding.get_content_key(*split_url(path)).wait()
 
+    def modified(self, path: str) -> datetime.datetime:
+        """Returns the time that `cep mount` reports, which depends only on the version's digest."""
+        with _report_version_as_path(self.client, path):
+            digest = self.client.binding.get_digest(*split_url(path)).wait()
+        seconds = int.from_bytes(bytes.fromhex(digest[:8]), "little") >> 4
+        return _FIRST_MODIFICATION_TIME + datetime.timedelta(seconds=seconds)
+
     async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         version, name = split_url(path)
         if version:
@@ -225,7 +241,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> bytes:
         version, name = split_url(path)
         reads = [build_slice_read(name, start, end)]
-        with prevent_zarr_2_fill_values():
+        with prevent_zarr_2_fill_values(), _explain_unknown_version():
             results = await run_operation(self.client.binding.read_all(version, reads, False))
         content: bytes = results[0]
         return content
@@ -234,7 +250,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         self, path: str, start: int | None = None, end: int | None = None, **options: Any
     ) -> bytes:
         """Returns `content[start:end]` of `path`, without using the event loop."""
-        with prevent_zarr_2_fill_values():
+        with prevent_zarr_2_fill_values(), _explain_unknown_version():
             return self.client.read(path, start, end)
 
     async def _cat(
@@ -355,12 +371,19 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         _refuse_write(path)
 
 
+def get_shared_filesystem(
+    config: PathArgument | None, storage_options: Mapping[str, Any] | None = None
+) -> CepFileSystem:
+    """Returns the cached instance for a caller with no layer above it, which needs no patch."""
+    filesystem: CepFileSystem = _ConfiguredType.get_instance(
+        CepFileSystem, **{"config": config, **(storage_options or {})}
+    )
+    return filesystem
+
+
 def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]:
     entry_type = "directory" if size is None else "file"
     return {"name": join_url(version, path), "type": entry_type, "size": size or 0}
-
-
-patch_fsspec()
 
 
 @contextmanager
@@ -379,6 +402,17 @@ def _report_version_as_path(client: Client, path: str) -> Iterator[None]:
             if isinstance(error, VersionRemovedError) and split_url(path)[1]:
                 raise
             raise PathNotFoundError(str(error)) from None
+
+
+@contextmanager
+def _explain_unknown_version() -> Iterator[None]:
+    """Zarr reads the destination of a write first, so a write to a new version fails in a read."""
+    try:
+        yield
+    except VersionNotFoundError as error:
+        if not isinstance(error, VersionRemovedError):
+            raise VersionNotFoundError(f"{error}; {_READ_ONLY_MESSAGE}") from None
+        raise
 
 
 def _supports_locks(directory: str) -> bool:
@@ -401,4 +435,4 @@ def _broadcast_bounds(bounds: _Bounds, count: int) -> Iterable[int | None]:
 
 
 def _refuse_write(path: str) -> NoReturn:
-    raise OSError(errno.EROFS, "cep:// is read-only; publish with cep.Client", path)
+    raise OSError(errno.EROFS, _READ_ONLY_MESSAGE, path)

@@ -35,7 +35,7 @@ from cep._tiles import OuterIndexedArray, load_arrays, plan_blocks
 from cep.client import Client, Download
 from cep.dataset import expand_urls, list_names, list_urls
 from cep.errors import InvalidRequestError, VersionRemovedError
-from cep.filesystem import CepFileSystem
+from cep.filesystem import CepFileSystem, get_shared_filesystem
 
 
 def download_dataset(
@@ -65,10 +65,7 @@ def download_dataset(
             state directory `output.cep/` appear beside it.
         overwrite: Whether to replace the output of another selection, or any other file.
     """
-    filesystem, path = (
-        CepFileSystem(**{"config": config, **(storage_options or {})}),
-        expand_path(output),
-    )
+    filesystem, path = get_shared_filesystem(config, storage_options), expand_path(output)
     check_replaceable(Path(path + SUFFIX))
     items = list_urls(url, concat_dim is not None)
     names, indexers = list_names(variables), (sel, isel, method, tolerance)

@@ -220,7 +220,24 @@ for module in ("sys", "zarr"):
             print(isinstance(error, OSError), isinstance(error, cep.VersionNotFoundError))
 """
     output = subprocess.check_output([sys.executable, "-c", program], cwd=tmp_path, text=True)
-    assert output.splitlines() == ["True True"] * 3 + [f"False {not is_installed_late}"]
+    filesystem_results = ["True True", "False False"] if is_installed_late else ["False True"] * 2
+    assert output.splitlines()[1::2] == filesystem_results
+    assert output.splitlines()[::2] == ["True True"] * 2
+
+
+def test_only_a_filesystem_of_the_user_patches_fsspec(version: str) -> None:
+    program = f"""
+from fsspec.mapping import FSMap
+original = FSMap.getitems
+import cep, cep.filesystem
+cep.read_dataset("cep://{version}/*.nc")
+assert FSMap.getitems is original
+cep.CepFileSystem()
+assert FSMap.getitems.__wrapped__ is original
+cep.CepFileSystem(skip_instance_cache=True)
+assert FSMap.getitems.__wrapped__ is original
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
 
 
 @pytest.mark.parametrize("error_type", [cep.RetryError, cep.UnavailableError])

@@ -13,6 +13,7 @@ from unittest.mock import Mock
 
 import fsspec
 import pytest
+import xarray as xr
 from fsspec.implementations.reference import LazyReferenceMapper
 from local_cluster import LocalCluster, run_command
 
@@ -300,3 +301,30 @@ def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
     for name in ("cat_file", "exists", "info", "ls", "open"):
         with pytest.raises(RuntimeError, match="was removed"):
             getattr(cluster.create_filesystem(), name)(f"{version}/chunk")
+
+
+@pytest.mark.parametrize("mode", ["w", "w-", "a"])
+def test_zarr_write_says_that_cep_is_read_only(tree: str, mode: str) -> None:
+    for version in (tree, "result@v1"):
+        with pytest.raises((OSError, RuntimeError), match="read-only"):
+            xr.Dataset({"v": ("x", [1])}).to_zarr(f"cep://{version}/result.zarr", mode=mode)
+
+
+def test_modification_time_depends_on_the_digest(
+    cluster: LocalCluster, filesystem: cep.CepFileSystem
+) -> None:
+    versions = [cluster.publish_files({"a": content}) for content in (b"1", b"1", b"2")]
+    times = [filesystem.modified(f"cep://{version}/a") for version in versions]
+    assert times[0] == times[1] != times[2]
+    assert 2000 <= times[0].year <= 2009
+    with pytest.raises(FileNotFoundError):
+        filesystem.modified(f"{versions[0]}/absent")
+
+
+def test_duckdb(cluster: LocalCluster, filesystem: cep.CepFileSystem, tmp_path: Path) -> None:
+    duckdb = pytest.importorskip("duckdb")
+    connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+    connection.sql(f"COPY (SELECT range AS x FROM range(1000)) TO '{tmp_path}/a.parquet'")
+    connection.register_filesystem(filesystem)
+    query = f"SELECT sum(x) FROM 'cep://{cluster.publish_path(tmp_path)}/*.parquet'"
+    assert connection.sql(query).fetchall() == [(499_500,)]

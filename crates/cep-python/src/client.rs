@@ -189,6 +189,13 @@ impl Client {
         }))
     }
 
+    fn get_digest(&self, py: Python<'_>, version: &str, path: String) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(Operation::new(async move {
+            client.get_digest(&version, &path).await
+        }))
+    }
+
     fn get_content_key(&self, py: Python<'_>, version: &str, path: String) -> PyResult<Operation> {
         let (client, version) = (self.get_client(py)?, parse_version(version)?);
         Ok(Operation::new(async move {

@@ -29,6 +29,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A file or directory, and where its bytes are.
 pub(super) struct Location {
     pub version: VersionId,
+    pub digest: blake3::Hash,
     /// A direct block lies within one line, so that it has one cache.
     pub line_shift: u32,
     pub entry: PathEntry,
@@ -263,6 +264,7 @@ fn build_location(
         });
     Location {
         version: records.version.id,
+        digest: records.version.digest.into(),
         line_shift: get_line_shift(records.version.cell_shift),
         segments: segments.collect(),
         entry,

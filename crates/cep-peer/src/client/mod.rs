@@ -188,6 +188,16 @@ impl Client {
         Ok(location.entry.clone())
     }
 
+    /// Returns the digest of `version` in hexadecimal, from the cached location of `path`.
+    pub async fn get_digest(
+        &self,
+        version: &VersionName,
+        path: &str,
+    ) -> Result<String, ClientError> {
+        let location = self.0.locations.find_one(version, path).await?;
+        Ok(location.digest.to_string())
+    }
+
     /// Returns a hash of the checksums of `path`, from its cached location. Files with different
     /// content have different keys.
     pub async fn get_content_key(
