@@ -54,6 +54,11 @@ def split_url(url: PathArgument) -> tuple[str, str]:
     return version, path
 
 
+def is_latest(version: str) -> bool:
+    """Returns whether `version` is the alias `NAME@latest`."""
+    return version.endswith("@latest")
+
+
 def join_url(version: str, path: str) -> str:
     """Reverses `split_url`, without the protocol."""
     return f"{version}/{path}" if path else version

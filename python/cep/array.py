@@ -48,6 +48,7 @@ def read_array(
         raise InvalidRequestError(f"order is {order!r}; expected 'C' or 'F'")
 
     client = get_shared_filesystem(config).client
+    url = client.resolve_url(url)
     # A wrong shape or dtype would otherwise go unnoticed whenever the slice fits the file.
     end = offset + math.prod(lengths) * dtype.itemsize
     if (size := get_cached_size(client, url)) is not None and end > size:

@@ -3,6 +3,7 @@
 import hashlib
 import os
 from collections.abc import Generator, Iterable
+from datetime import datetime, timezone
 from os.path import expanduser
 from typing import NamedTuple, TypeVar
 
@@ -18,6 +19,7 @@ from cep._arguments import (
     find_config,
     format_duration,
     format_rate,
+    is_latest,
     join_url,
     split_url,
 )
@@ -39,13 +41,18 @@ class Publication(NamedTuple):
     """Always 0, since a node serves every byte of a replica."""
 
 
-class Version(NamedTuple):
-    """A version. All fields but `name` are None until it is sealed."""
-
+class _VersionFields(NamedTuple):
     name: str
     file_count: int | None = None
     byte_count: int | None = None
     digest: str | None = None
+
+
+class Version(_VersionFields):
+    """A version. All fields but `name` are None until it is sealed."""
+
+    sealed_at: datetime | None = None
+    """The time of the seal, which `Client.list_versions` sets. It is no item of the tuple."""
 
 
 class Entry(NamedTuple):
@@ -55,12 +62,24 @@ class Entry(NamedTuple):
     size: int | None
 
 
-class Download(NamedTuple):
-    """The selected bytes of a download: all, those received now, and those of earlier calls."""
-
+class _DownloadFields(NamedTuple):
     requested_bytes: int
     received_bytes: int
     resumed_bytes: int
+
+
+class Download(_DownloadFields):
+    """The selected bytes of a download: all, those received now, and those of earlier calls."""
+
+    version: str
+    """The version that was read, also for `NAME@latest`. It is no item of the tuple."""
+
+    def __new__(
+        cls, requested_bytes: int, received_bytes: int, resumed_bytes: int, version: str = ""
+    ) -> "Download":
+        download = super().__new__(cls, requested_bytes, received_bytes, resumed_bytes)
+        download.version = version
+        return download
 
 
 class Statistics(NamedTuple):
@@ -215,20 +234,34 @@ class Client:
 
     def list_versions(self) -> list[Version]:
         """Returns all open and sealed versions in the order of their names."""
-        return [
-            Version(name) if seal is None else Version(name, *seal)
-            for name, seal in self.binding.list_versions().wait()
-        ]
+        versions = []
+        for name, seal, seconds in self.binding.list_versions().wait():
+            version = Version(name) if seal is None else Version(name, *seal)
+            if seconds is not None:
+                version.sealed_at = datetime.fromtimestamp(seconds, timezone.utc)
+            versions.append(version)
+        return versions
+
+    def resolve_url(self, url: str) -> str:
+        """Returns `url` with `NAME@latest` replaced by the most recently sealed version of `NAME`.
+
+        Each method resolves the alias for itself. For several calls that must read the same
+        version, pass them the result of this one. Any other URL is returned as it is.
+        """
+        version, _ = split_url(url)
+        if not is_latest(version):
+            return url
+        return os.fspath(url).replace(version, self.binding.resolve_version(version).wait(), 1)
 
     def list_directory(self, url: str, *, recursive: bool = False) -> list[Entry]:
         """Returns the children of a directory, or with `recursive` all files below it."""
-        version, path = split_url(url)
+        version, path = split_url(self.resolve_url(url))
         entries = self.binding.list_directory(version, path, recursive).wait()
         return [Entry(join_url(version, name), size) for name, size in entries]
 
     def stat(self, url: str) -> Entry:
         """Returns the entry of a file or directory."""
-        version, path = split_url(url)
+        version, path = split_url(self.resolve_url(url))
         name, size = self.binding.stat(version, path, False).wait()
         return Entry(join_url(version, name), size)
 

@@ -27,6 +27,7 @@ from cep._arguments import (
     PathArgument,
     build_slice_read,
     find_config,
+    is_latest,
     join_url,
     split_url,
 )
@@ -135,6 +136,17 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         stripped = super()._strip_protocol(path)
         return stripped if isinstance(stripped, list) else join_url(*split_url(stripped))
 
+    # `NAME@latest`. An open file, a listing and a glob resolve it once, and name the version.
+
+    async def _resolve_version(self, version: str) -> str:
+        if not is_latest(version):
+            return version
+        return await run_operation(self.client.binding.resolve_version(version))
+
+    async def _refuse_alias(self, version: str) -> None:
+        """Zarr and fsspec's caches read each path by itself, and would mix two versions."""
+        _check_not_alias(version, await self._resolve_version(version))
+
     # Metadata
 
     async def _info(self, path: str, **options: Any) -> dict[str, Any]:
@@ -152,11 +164,12 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         version, name = split_url(path)
         if not version:
             return _describe_entry("", "", None)
+        version = await self._resolve_version(version)
         operation = self.client.binding.stat(version, name, may_use_cache)
         return _describe_entry(version, *await run_operation(operation))
 
     def _stat_path(self, path: str, may_use_cache: bool = True) -> dict[str, Any]:
-        version, name = split_url(path)
+        version, name = split_url(self.client.resolve_url(path))
         if not version:
             return _describe_entry("", "", None)
         operation = self.client.binding.stat(version, name, may_use_cache)
@@ -165,6 +178,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     def ukey(self, path: str) -> str:
         """Returns the key by which fsspec's caches tell whether `path` has changed."""
         with prevent_zarr_2_fill_values():
+            _check_not_alias(path, self.client.resolve_url(path))
             return self.client.binding.get_content_key(*split_url(path)).wait()
 
     def modified(self, path: str) -> datetime.datetime:
@@ -178,11 +192,12 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         version, name = split_url(path)
         if version:
             with _report_version_as_path(self.client, path):
+                version = await self._resolve_version(version)
                 listing = self.client.binding.list_directory(version, name, False)
                 entries = [_describe_entry(version, *row) for row in await run_operation(listing)]
         else:
             versions = await run_operation(self.client.binding.list_versions())
-            entries = [_describe_entry(version, "", None) for version, seal in versions if seal]
+            entries = [_describe_entry(version, "", None) for version, seal, _ in versions if seal]
         return entries if detail else [entry["name"] for entry in entries]
 
     def glob(
@@ -193,11 +208,28 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         The patterns of `get` and `cat` do match hidden files, as in every filesystem of fsspec, so
         that a copy of a Zarr store has its metadata.
         """
-        pattern = normalize_pattern(self._strip_protocol(path))
+        pattern = sync(self.loop, self._resolve_pattern, self._strip_protocol(path))
+        pattern = normalize_pattern(pattern)
         suffix = "/" if os.fspath(path).endswith("/") else ""
         matches = sync(self.loop, self._glob, pattern + suffix, maxdepth, **options)
         paths = [item for item in matches if include_hidden or match_path(pattern, item)]
         return {item: matches[item] for item in paths} if isinstance(matches, dict) else paths
+
+    async def _glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        return await super()._glob(await self._resolve_pattern(path), maxdepth, **options)
+
+    async def _resolve_pattern(self, pattern: str) -> str:
+        version, _ = split_url(pattern)
+        with suppress(PathNotFoundError), _report_version_as_path(self.client, pattern):
+            return os.fspath(pattern).replace(version, await self._resolve_version(version), 1)
+        return pattern
+
+    async def _expand_path(self, path: str | list[str], *arguments: Any, **options: Any) -> Any:
+        with prevent_zarr_2_fill_values():
+            paths = [path] if isinstance(path, str | os.PathLike) else path
+            for version in {split_url(item)[0] for item in paths}:
+                await self._refuse_alias(version)
+        return await super()._expand_path(path, *arguments, **options)
 
     async def _find_type(self, path: str) -> str | None:
         return (await self._info(path))["type"] if await self._exists(path) else None
@@ -242,6 +274,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         version, name = split_url(path)
         reads = [build_slice_read(name, start, end)]
         with prevent_zarr_2_fill_values(), _explain_unknown_version():
+            await self._refuse_alias(version)
             results = await run_operation(self.client.binding.read_all(version, reads, False))
         content: bytes = results[0]
         return content
@@ -251,6 +284,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     ) -> bytes:
         """Returns `content[start:end]` of `path`, without using the event loop."""
         with prevent_zarr_2_fill_values(), _explain_unknown_version():
+            _check_not_alias(path, self.client.resolve_url(path))
             return self.client.read(path, start, end)
 
     async def _cat(
@@ -288,6 +322,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         async def read_batch(version: str, reads: dict[int, NativeRead]) -> None:
             binding, values = self.client.binding, list(reads.values())
             try:
+                await self._refuse_alias(version)
                 operation = (
                     binding.read_many(version, values)
                     if on_error == "return"
@@ -306,6 +341,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         self, rpath: str, lpath: Any, callback: Callback = DEFAULT_CALLBACK, **options: Any
     ) -> None:
         with prevent_zarr_2_fill_values():
+            await self._refuse_alias(split_url(rpath)[0])
             info = await self._stat_path_async(rpath)
         if info["type"] == "directory":
             os.makedirs(lpath, exist_ok=True)
@@ -354,6 +390,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         if (cache_type, options.get("block_size")) == _XARRAY_DEFAULT_CACHE:
             cache_type, options["block_size"] = SmallReadCache.name, None
         with prevent_zarr_2_fill_values():
+            path = self.client.resolve_url(path)
             info = self._stat_path(path)
         if info["type"] == "directory":
             raise PathIsDirectoryError(f"{path!r} is a directory")
@@ -384,6 +421,14 @@ def get_shared_filesystem(
 def _describe_entry(version: str, path: str, size: int | None) -> dict[str, Any]:
     entry_type = "directory" if size is None else "file"
     return {"name": join_url(version, path), "type": entry_type, "size": size or 0}
+
+
+def _check_not_alias(url: str, resolved_url: str) -> None:
+    if resolved_url != url:
+        raise InvalidRequestError(
+            f"{url} can change between two reads; use {resolved_url}, which "
+            "`cep.Client().resolve_url` returns"
+        )
 
 
 @contextmanager

@@ -42,6 +42,16 @@ def get_error_code(function: Callable[..., object], **arguments: object) -> str:
     return error.value.response["Error"]["Code"]
 
 
+def test_the_alias_latest_is_refused_and_not_absent(
+    gateway: Server, s3: S3Client, version: str
+) -> None:
+    alias = f"{version.split('@')[0]}@latest"
+    status, message = fetch_url(f"{gateway.info['url']}/{alias}/a.txt")
+    assert status == 400 and f"use {version}".encode() in message
+    assert get_error_code(s3.get_object, Key=f"{alias}/a.txt") == "InvalidArgument"
+    assert get_error_code(s3.list_objects_v2, Prefix=f"{alias}/") == "InvalidArgument"
+
+
 def test_both_interfaces_send_each_file(
     gateway: Server, s3: S3Client, version: str, files: dict[str, bytes]
 ) -> None:

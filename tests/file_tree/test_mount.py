@@ -42,6 +42,13 @@ def test_absent_names_and_writes_have_their_errors(mountpoint: Path, version: st
     assert error.value.errno == errno.EROFS
 
 
+def test_the_alias_latest_is_refused_and_not_absent(mountpoint: Path, version: str) -> None:
+    with pytest.raises(OSError) as error:
+        (mountpoint / f"{version.split('@')[0]}@latest" / "a.txt").stat()
+    assert error.value.errno == errno.EINVAL
+    assert not (mountpoint / "none@latest").exists()
+
+
 def test_a_version_appears_when_it_is_sealed(
     cluster: Cluster, mountpoint: Path, version: str
 ) -> None:

@@ -108,6 +108,7 @@ impl From<Error> for Rejection {
     fn from(error: Error) -> Self {
         match error {
             Error::Absent(_) => Self::new(StatusCode::NOT_FOUND, "NoSuchKey", error),
+            Error::Alias(_) => Self::invalid(error),
             Error::Failed(_) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", error)
             }

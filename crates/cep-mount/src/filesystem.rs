@@ -48,6 +48,7 @@ pub struct Filesystem {
 fn convert_error(error: Error) -> Errno {
     match error {
         Error::Absent(_) => Errno::ENOENT,
+        Error::Alias(_) => Errno::EINVAL,
         Error::Failed(_) => Errno::EIO,
     }
 }

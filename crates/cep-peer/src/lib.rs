@@ -28,8 +28,9 @@ pub use client::{
 pub use publish::{PublishOptions, PublishSummary};
 pub use source::fetch_absences;
 pub use transfer::{
-    Destination, GetRequest, Holders, LossReport, Query, ResolvedQuery, Stall, StreamOptions,
-    StreamReader, Summary, Transfer, TransferEvent, UnavailableRange, UnavailableRanges,
+    AliasKey, Destination, GetRequest, Holders, LossReport, Query, ResolvedQuery, Stall,
+    StreamOptions, StreamReader, Summary, Transfer, TransferEvent, UnavailableRange,
+    UnavailableRanges,
 };
 
 /// The parts with which a node, an agent or `cep get` pulls. Not a stable API.

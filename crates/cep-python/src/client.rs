@@ -152,9 +152,21 @@ impl Client {
         let client = self.get_client(py)?;
         Ok(Operation::new(async move {
             let versions = client.list_versions().await?.into_iter();
-            let fields = versions
-                .map(|version| (version.name.to_string(), version.sealed.map(convert_seal)));
+            let fields = versions.map(|version| {
+                (
+                    version.name.to_string(),
+                    version.sealed.map(convert_seal),
+                    version.sealed_at,
+                )
+            });
             Ok(fields.collect::<Vec<_>>())
+        }))
+    }
+
+    fn resolve_version(&self, py: Python<'_>, version: &str) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(Operation::new(async move {
+            Ok(client.resolve_version(&version).await?.to_string())
         }))
     }
 
@@ -406,6 +418,7 @@ fn prepare_download(
             summary.requested_bytes,
             summary.received_bytes,
             summary.resumed_bytes,
+            summary.version.map(|version| version.to_string()),
         ))
     })
 }

@@ -1,4 +1,4 @@
-//! The two outcomes that a front end must keep apart.
+//! The outcomes that a front end must keep apart.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -12,6 +12,10 @@ pub enum Error {
     /// A sealed version has no such path, or no version was ever sealed with this name.
     #[error("{0}")]
     Absent(Arc<str>),
+    /// The name is `NAME@latest`. Each path is looked up by itself, so the files of one store could
+    /// come from two versions.
+    #[error("{0}")]
+    Alias(Arc<str>),
     /// Anything else: lost bytes, a removed version, no leader or a rejected credential.
     #[error("{0}")]
     Failed(Arc<str>),

@@ -59,15 +59,27 @@ impl Namespace {
             version.check().await?;
             return Ok(version);
         }
-        match catalog::resolve(self.client.get_scheduler(), &name, &[]).await {
+        let scheduler = self.client.get_scheduler();
+        let lookup = async {
+            catalog::resolve(
+                scheduler,
+                &catalog::resolve_latest(scheduler, &name).await?,
+                &[],
+            )
+            .await
+        };
+        match lookup.await {
             Ok(resolution) if resolution.version.name == name => {
                 self.register_version(resolution.version)
             }
-            // The files of one store could come from two versions if an alias moved.
-            Ok(resolution) => Err(Error::absent(format_args!(
-                "{name} is an alias; use {}",
-                resolution.version.name
-            ))),
+            Ok(resolution) => {
+                let message = format!(
+                    "{name} is an alias, which can change between two reads; use {}",
+                    resolution.version.name
+                );
+                tracing::warn!("{message}");
+                Err(Error::Alias(message.into()))
+            }
             Err(error) if error.kind() == ErrorKind::NotFound && !error.is_version_removed => {
                 Err(Error::absent(error))
             }

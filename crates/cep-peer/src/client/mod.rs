@@ -148,6 +148,14 @@ impl Client {
         Ok(catalog::list_versions(&self.0.scheduler).await?)
     }
 
+    /// Returns the version that `NAME@latest` means now, and any other name as it is.
+    ///
+    /// Each method resolves the alias for itself. For several calls that must read the same version,
+    /// pass them the result of this one.
+    pub async fn resolve_version(&self, version: &VersionName) -> Result<VersionName, ClientError> {
+        Ok(catalog::resolve_latest(&self.0.scheduler, version).await?)
+    }
+
     /// Returns the children of the directory `path`, or with `is_recursive` all files below it. The
     /// empty path is the root directory, and a file lists itself.
     pub async fn list_directory(
@@ -156,6 +164,7 @@ impl Client {
         path: &str,
         is_recursive: bool,
     ) -> Result<Vec<PathEntry>, ClientError> {
+        let version = &self.resolve_version(version).await?;
         let list = || async {
             let location = self.0.locations.find_one(version, path).await?;
             let (scheduler, path) = (&self.0.scheduler, &location.entry.path);
@@ -174,6 +183,7 @@ impl Client {
     /// Returns the name and length of the file or directory `path`. If there is a leader, it tells
     /// whether the version still exists.
     pub async fn stat(&self, version: &VersionName, path: &str) -> Result<PathEntry, ClientError> {
+        let version = &self.resolve_version(version).await?;
         let location = self.0.locations.find_current(version, path).await?;
         Ok(location.entry.clone())
     }
@@ -184,6 +194,7 @@ impl Client {
         version: &VersionName,
         path: &str,
     ) -> Result<PathEntry, ClientError> {
+        let version = &self.resolve_version(version).await?;
         let location = self.0.locations.find_one(version, path).await?;
         Ok(location.entry.clone())
     }
@@ -205,6 +216,7 @@ impl Client {
         version: &VersionName,
         path: &str,
     ) -> Result<String, ClientError> {
+        let version = &self.resolve_version(version).await?;
         let mut hasher = blake3::Hasher::new();
         for segment in &self.0.locations.find_one(version, path).await?.segments {
             hasher.update(&segment.record.root);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::{Extent, LayoutError, Pattern, VersionName};
-use cep_session::{Error, ErrorKind};
+use cep_session::{Error, ErrorKind, catalog};
 use tokio::sync::mpsc;
 
 use super::direct::DirectFetch;
@@ -154,6 +154,7 @@ impl ClientState {
         sender: mpsc::Sender<Vec<IndexedResult>>,
     ) -> Result<(), ClientError> {
         let started_at = Instant::now();
+        let version = catalog::resolve_latest(&self.scheduler, &version).await?;
         let (pending, decided) = self.locate_reads(&version, reads).await?;
         let prior_wait = PriorWait {
             started_at: Instant::now() - started_at.elapsed().min(MAX_LOOKUP_WAIT),
@@ -173,6 +174,15 @@ impl ClientState {
         policy: FailurePolicy,
     ) -> Result<Vec<Result<Bytes, ClientError>>, ClientError> {
         let started_at = Instant::now();
+        // The box keeps the future of a direct read small.
+        let resolved;
+        let version = match version.is_latest() {
+            true => {
+                resolved = Box::pin(catalog::resolve_latest(&self.scheduler, version)).await?;
+                &resolved
+            }
+            false => version,
+        };
         let mut results = vec![Ok(Bytes::new()); reads.len()];
         let (located, decided) = self.locate_reads(version, reads).await?;
         let located_at = Instant::now();

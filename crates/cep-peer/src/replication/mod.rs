@@ -120,7 +120,8 @@ async fn resolve_as_operator(
     client: &SchedulerClient,
     name: &VersionName,
 ) -> Result<VersionInfo, Error> {
-    let version = catalog::resolve(client, name, &[]).await?.version;
+    let name = catalog::resolve_latest(client, name).await?;
+    let version = catalog::resolve(client, &name, &[]).await?.version;
     describe_groups(client, version.id, RangeSet::new()).await?;
     Ok(version)
 }

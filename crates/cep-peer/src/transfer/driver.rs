@@ -136,6 +136,7 @@ pub(super) async fn run_transfer(
         Ok(None) => {}
         Ok(Some(started)) => {
             summary.request_id = Some(started.request_id);
+            summary.version = Some(started.layout.version().name.clone());
             summary.requested_bytes = started.layout.requested_bytes();
             if started.store.is_finished() {
                 (summary.resumed_bytes, summary.durable_bytes) =

@@ -4,6 +4,7 @@ mod attachment;
 mod delegation;
 mod driver;
 mod holders;
+mod latest;
 mod request;
 mod stages;
 mod startup;
@@ -28,6 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::pool::Pool;
 pub use attachment::{Attachment, AttachmentEvent};
 pub use holders::Holders;
+pub use latest::AliasKey;
 pub use request::{Destination, Query, ResolvedQuery};
 pub use stages::Stages;
 pub use startup::enable_write_monitor;
@@ -82,6 +84,8 @@ struct StartupWait {
     waited: Duration,
     /// The titles that the caller has checked against the version.
     titles: Vec<String>,
+    /// Set if the caller has resolved `NAME@latest`.
+    alias_key: Option<AliasKey>,
 }
 
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
@@ -130,12 +134,17 @@ impl Drop for StoreGuard {
 impl Transfer {
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
-        Self::start_with_titles(config, request, Vec::new())
+        Self::start_checked(config, request, Vec::new(), None)
     }
 
     /// Like [`Self::start`], and records for [`Query::has_state`] that the caller has checked the
-    /// `titles` of its selection file.
-    pub fn start_with_titles(config: &Config, request: GetRequest, titles: Vec<String>) -> Self {
+    /// `titles` of its selection file. `alias_key` is the result of [`Query::resolve_latest`].
+    pub fn start_checked(
+        config: &Config,
+        request: GetRequest,
+        titles: Vec<String>,
+        alias_key: Option<AliasKey>,
+    ) -> Self {
         let client = (request.check_window())
             .and_then(|()| SchedulerClient::for_task(config, &request.peer));
         let client = client.map(|client| (client.clone(), Pool::get_shared(config, &client)));
@@ -144,6 +153,7 @@ impl Transfer {
             request,
             StartupWait {
                 titles,
+                alias_key,
                 ..StartupWait::default()
             },
         )
@@ -161,8 +171,8 @@ impl Transfer {
             .check_window()
             .map(|()| (client.clone(), pool.clone()));
         let prior_wait = StartupWait {
-            titles: Vec::new(),
             waited: prior_wait.started_at.elapsed(),
+            ..StartupWait::default()
         };
         Self::spawn(client, request, prior_wait)
     }

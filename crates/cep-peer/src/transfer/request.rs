@@ -128,7 +128,13 @@ impl Query {
         output: &Path,
     ) -> bool {
         read_request(output).is_some_and(|stored| {
-            stored.key == self.compute_key(client, titles)
+            let is_same = match self.version.is_latest() {
+                true => self
+                    .find_unfinished_version(client, titles, output)
+                    .is_some(),
+                false => stored.key == self.compute_key(client, titles),
+            };
+            is_same
                 && stored.owner == client.endpoint().identity().name
                 && Holders::load(output, stored.id).is_some()
         })

@@ -1,5 +1,6 @@
 //! Opens the store, the range server and the session of a transfer.
 
+use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,7 +27,9 @@ use super::delegation::run_delegation;
 use super::holders::HeldSegments;
 use super::stages::Stages;
 use super::waiting::LeaderWait;
-use super::{Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell};
+use super::{
+    AliasKey, Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell,
+};
 use crate::agent::{DELEGATED_WINDOW_BYTES, Feed};
 use crate::pool::Pool;
 use crate::pull::Receiver;
@@ -78,11 +81,20 @@ pub(super) async fn start(
 ) -> Result<Option<Started>, Error> {
     let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(wait.get_waited());
+    let (mut request, mut alias_key) = (Cow::Borrowed(request), prior_wait.alias_key);
+    if request.query.version.is_latest() && alias_key.is_none() {
+        request.destination.check_alias(&request.query.version)?;
+        let output = request.destination.get_path().cloned();
+        let query = &mut request.to_mut().query;
+        let lookup = query.resolve_latest(&startup_client, &prior_wait.titles, output);
+        alias_key = wait.wait_for_call(lookup).await?;
+    }
+    let request = &*request;
     let (query, store, has_leader) = match open_store(
         &startup_client,
         &endpoint.identity().name,
         request,
-        &prior_wait.titles,
+        (&prior_wait.titles, alias_key),
         wait,
         store_cell.cancellation.clone(),
     )
@@ -231,7 +243,7 @@ async fn open_store(
     client: &SchedulerClient,
     owner: &str,
     request: &GetRequest,
-    titles: &[String],
+    (titles, alias_key): (&[String], Option<AliasKey>),
     wait: &LeaderWait<'_>,
     cancellation: Cancellation,
 ) -> Result<Opened, Error> {
@@ -255,7 +267,7 @@ async fn open_store(
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
-    let key = request.query.compute_key(client, titles);
+    let key = alias_key.map_or_else(|| request.query.compute_key(client, titles), |key| key.0);
     let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
     let shared_cancellation = cancellation.clone();
     let shared_client = client.clone();
@@ -288,7 +300,7 @@ async fn open_store(
                 client,
                 owner,
                 request,
-                titles,
+                (titles, alias_key),
                 wait,
                 cancellation,
             ))

@@ -1,7 +1,7 @@
 //! What a transfer tells its caller.
 
 use cep_core::worker::ReportState;
-use cep_layout::RequestId;
+use cep_layout::{RequestId, VersionName};
 use cep_session::Error;
 
 use super::{Stall, UnavailableRanges};
@@ -83,6 +83,8 @@ impl TransferEvent {
 pub struct Summary {
     /// Set once the request is known to be valid.
     pub request_id: Option<RequestId>,
+    /// Set with `request_id`. For `NAME@latest`, it is the version that the alias has meant.
+    pub version: Option<VersionName>,
     pub requested_bytes: u64,
     /// The bytes that came over the network in this run.
     pub received_bytes: u64,

@@ -69,7 +69,10 @@ pub use self::error::{StoreError, StoreErrorKind, WriteError};
 pub use self::memory_payload::SharedBytes;
 pub use self::open::{VerifiedOutput, verify_output};
 pub use self::reverify::Reverified;
-pub use self::state::{OutputForm, OutputLock, StoredRequest, get_state_directory, read_request};
+pub use self::state::{
+    OutputForm, OutputLock, StoredRequest, get_state_directory, read_request,
+    read_unfinished_request,
+};
 
 use self::block_index::BlockIndex;
 use self::finish::Durability;

@@ -183,6 +183,12 @@ pub fn read_request(output: &Path) -> Option<StoredRequest> {
     StoredRequest::load(&path).ok()?
 }
 
+/// Like [`read_request`], but only if that request has a payload that has yet to become the output.
+pub fn read_unfinished_request(output: &Path) -> Option<StoredRequest> {
+    get_metadata(&StatePaths::new(output).ok()?.payload).ok()??;
+    read_request(output)
+}
+
 /// The exclusive right to write one output.
 ///
 /// Acquiring it destroys nothing, and releasing it removes a state directory that is still unused.

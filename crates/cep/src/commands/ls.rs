@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::arguments::ConfigArguments;
 use crate::paths::{VersionUrl, match_glob};
-use crate::terminal::{format_table, print_json, print_line};
+use crate::terminal::{format_table, print_diagnostic, print_json, print_line};
 
 /// List the versions, or the files of one version
 #[derive(clap::Args)]
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// List only what this node holds. NODE is the name or the ID from `cep status`
     #[arg(long)]
     node: Option<String>,
+    /// Print only the name of the version, which tells what NAME@latest means now
+    #[arg(long, requires = "url", conflicts_with_all = ["path", "one_level", "node", "json"])]
+    resolve: bool,
     /// Print a JSON array
     #[arg(long)]
     json: bool,
@@ -49,11 +52,17 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
         [path] => path.as_str(),
         _ => return Err(crate::exit::build_invalid_error("ls takes one path")),
     };
+    let name = catalog::resolve_latest(&client, &url.version).await?;
+    if arguments.resolve {
+        print_line(catalog::resolve(&client, &name, &[]).await?.version.name);
+        return Ok(());
+    }
+    if name != url.version {
+        print_diagnostic(format_args!("{} is {name}", url.version));
+    }
     match node {
-        Some(node) => {
-            list_held_files(&client, node, &url.version, trim_path(path), arguments.json).await
-        }
-        None => list_files(&client, &url.version, path, &arguments).await,
+        Some(node) => list_held_files(&client, node, &name, trim_path(path), arguments.json).await,
+        None => list_files(&client, &name, path, &arguments).await,
     }
 }
 

@@ -14,6 +14,7 @@ mod failed_publications;
 mod failover;
 mod filesystem_faults;
 mod harness;
+mod latest;
 mod local_cluster;
 mod locations;
 mod node_disks;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cep_layout::{NamedPattern, Pattern, parse_size};
-use cep_peer::{Destination, GetRequest, PeerOptions, Query, StreamOptions, WaitLimits};
+use cep_peer::{Destination, PeerOptions, Query, StreamOptions, WaitLimits};
 
 use crate::arguments::{PeerArguments, parse_duration, read_selection_file};
 use crate::exit::build_invalid_error;
@@ -33,7 +33,7 @@ With COMMAND and a complete output, it is the status of COMMAND.";
 #[derive(clap::Args)]
 #[command(after_help = DETAILS)]
 pub struct Arguments {
-    /// The sealed version, or a URL cep://NAME@VERSION/FILE
+    /// The sealed version, NAME@latest for the most recently sealed one, or a URL cep://NAME@VERSION/FILE
     #[arg(value_name = "NAME@VERSION")]
     url: VersionUrl,
     /// Files, directories or globs of the version, or further URLs [default: all]
@@ -183,9 +183,9 @@ impl Arguments {
         Ok(options)
     }
 
-    /// Returns the transfer of `query` to `path`.
-    pub fn build_request(&self, query: Query, path: PathBuf, peer: PeerOptions) -> GetRequest {
-        let destination = if self.is_stream() {
+    /// Returns the destination that `--output path` means.
+    pub fn build_destination(&self, path: PathBuf) -> Destination {
+        if self.is_stream() {
             let defaults = StreamOptions::default();
             Destination::Stream(StreamOptions {
                 window_bytes: self.stream.window.unwrap_or(defaults.window_bytes),
@@ -198,11 +198,6 @@ impl Arguments {
                 allow_partial: self.batch.allow_partial,
                 has_index: self.batch.index,
             }
-        };
-        GetRequest {
-            query,
-            destination,
-            peer,
         }
     }
 }

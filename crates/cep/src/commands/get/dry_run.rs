@@ -47,6 +47,7 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
         Error::new(ErrorKind::Unavailable, message)
     });
     Ok(Summary {
+        version: Some(layout.version().name.clone()),
         requested_bytes,
         is_report_confirmed: error.is_some(),
         unavailable,

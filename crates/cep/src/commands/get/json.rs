@@ -49,6 +49,7 @@ struct Line<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     state: Option<&'a str>,
     request_id: Option<String>,
+    version: Option<String>,
     requested_bytes: u64,
     received_bytes: u64,
     resumed_bytes: u64,
@@ -79,6 +80,7 @@ impl Line<'_> {
             event: None,
             state: None,
             request_id: summary.request_id.map(|id| id.to_string()),
+            version: summary.version.as_ref().map(ToString::to_string),
             requested_bytes: summary.requested_bytes,
             received_bytes: summary.received_bytes,
             resumed_bytes: summary.resumed_bytes,

@@ -15,7 +15,10 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use cep_layout::VersionName;
-use cep_peer::{Error, ErrorKind, SchedulerClient, StreamReader, Summary, Transfer, TransferEvent};
+use cep_peer::{
+    Error, ErrorKind, GetRequest, SchedulerClient, StreamReader, Summary, Transfer, TransferEvent,
+    catalog,
+};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -203,6 +206,27 @@ async fn download(
         };
         wait_for_version(&client, &query.version, reporter, is_resumable).await?;
     }
+    let mut alias_key = None;
+    if query.version.is_latest() {
+        let output = arguments
+            .output
+            .clone()
+            .filter(|_| !arguments.batch.dry_run);
+        if let Some(output) = output.clone() {
+            arguments
+                .build_destination(output)
+                .check_alias(&query.version)?;
+        }
+        let client = SchedulerClient::for_task(&config, &peer)?;
+        let (alias, output) = (
+            query.version.clone(),
+            output.filter(|_| !arguments.is_stream()),
+        );
+        alias_key = query.resolve_latest(&client, &titles, output).await?;
+        if !arguments.json {
+            reporter.print_notice(format_args!("{alias} is {}", query.version));
+        }
+    }
     globs::expand_globs(&config, &mut query, &titles, arguments.output.clone()).await?;
     titles::check_titles(&config, arguments, &query, &mut titles).await?;
     let Some(output) = arguments
@@ -214,10 +238,15 @@ async fn download(
     };
     let transfer = transfer.insert({
         let _guard = runtime.enter();
-        Transfer::start_with_titles(
+        Transfer::start_checked(
             &config,
-            arguments.build_request(query, output, peer),
+            GetRequest {
+                query,
+                destination: arguments.build_destination(output),
+                peer,
+            },
             titles,
+            alias_key,
         )
     });
     let Some(reader) = transfer.take_reader() else {
@@ -282,7 +311,15 @@ async fn wait_for_version(
 ) -> Result<(), Error> {
     let (mut is_announced, mut is_resumable) = (false, Some(is_resumable));
     loop {
-        match cep_peer::catalog::resolve(client, version, &[]).await {
+        let lookup = async {
+            catalog::resolve(
+                client,
+                &catalog::resolve_latest(client, version).await?,
+                &[],
+            )
+            .await
+        };
+        match lookup.await {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Retry) => {
                 // Once a leader has denied the version, the stored request is obsolete.
                 if let Some(is_resumable) = is_resumable.take()

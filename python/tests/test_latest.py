@@ -1,0 +1,82 @@
+"""The alias `NAME@latest` in the client and in the filesystem."""
+
+import pickle
+import uuid
+from collections.abc import Callable
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+import fsspec
+import numpy as np
+import pytest
+from local_cluster import LocalCluster
+
+import cep
+
+Sealer = Callable[[str, bytes], str]
+
+
+@pytest.fixture
+def name() -> str:
+    return f"run-{uuid.uuid4().hex}"
+
+
+@pytest.fixture
+def seal_version(cluster: LocalCluster, name: str) -> Sealer:
+    def seal_version(label: str, content: bytes) -> str:
+        client, version = cep.Client(), f"{name}@{label}"
+        directory = cluster.write_files({"a": content, "d/b": content[:1]})
+        client.publish(version, directory, cluster.get_node_directory(0))
+        return client.seal(version).name
+
+    return seal_version
+
+
+def test_each_call_of_the_client_resolves_the_alias(
+    name: str, seal_version: Sealer, tmp_path: Path
+) -> None:
+    client, url = cep.Client(), f"cep://{name}@latest/a"
+    for label, content in [("b", b"first"), ("a", b"second")]:
+        version = seal_version(label, content)
+        assert client.resolve_url(url) == f"cep://{version}/a"
+        assert client.read(url) == b"".join(client.stream(url)) == content
+        assert client.stat(url) == client.list_directory(url)[0] == (f"{version}/a", len(content))
+        assert cep.read_array(url, 0, "u1", (len(content),), np.s_[:]).tobytes() == content
+        download = pickle.loads(pickle.dumps(client.download(url, tmp_path / label)))
+        assert (download, download.version) == ((len(content), len(content), 0), version)
+    (sealed_at,) = (entry.sealed_at for entry in client.list_versions() if entry.name == version)
+    assert sealed_at and abs(datetime.now(timezone.utc) - sealed_at) < timedelta(hours=1)
+
+
+def test_an_open_file_and_a_listing_keep_their_version(
+    filesystem: cep.CepFileSystem, name: str, seal_version: Sealer
+) -> None:
+    assert filesystem.glob(f"{name}@latest/*") == []
+    version = seal_version("1", b"first")
+    assert filesystem.find(f"{name}@latest") == [f"{version}/a", f"{version}/d/b"]
+    assert filesystem.glob(f"cep://{name}@latest/*/") == [f"{version}/d"]
+    files = fsspec.open_files(f"cep://{name}@latest/a*")
+    with filesystem.open(f"{name}@latest/a") as file:
+        seal_version("2", b"second")
+        assert pickle.loads(pickle.dumps(file)).read() == file.read() == b"first"
+    with files as (file,):
+        assert file.read() == b"first"
+    assert filesystem.info(f"{name}@latest/a")["size"] == 6
+
+
+def test_reads_by_path_refuse_the_alias(
+    filesystem: cep.CepFileSystem, name: str, seal_version: Sealer, tmp_path: Path
+) -> None:
+    version, root = seal_version("1", b"first"), f"{name}@latest"
+    reads: list[Callable[[], object]] = [
+        lambda: filesystem.cat_file(f"{root}/a"),
+        lambda: filesystem.cat_ranges([f"{root}/a"], 0, 1, on_error="raise"),
+        lambda: filesystem.get_mapper(root)["absent"],
+        lambda: filesystem.get(root, str(tmp_path / "copy"), recursive=True),
+        lambda: fsspec.open(f"simplecache::cep://{root}/a").open(),
+        lambda: fsspec.open(f"blockcache::cep://{root}/a").open(),
+    ]
+    for read in reads:
+        with pytest.raises(cep.InvalidRequestError, match=f"use {version}"):
+            read()
+    assert not (tmp_path / "copy").exists()
