@@ -29,7 +29,7 @@ pub use cut::{
     CutError, PartOrder, SegmentCut, cut_ordered_parts, cut_parts, split_at_segment_limit,
 };
 pub use error::LayoutError;
-pub use extent::Extent;
+pub use extent::{Extent, ExtentCursor};
 pub use format::format_ranges;
 pub use ids::*;
 pub use limits::*;

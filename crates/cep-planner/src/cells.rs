@@ -110,6 +110,12 @@ pub fn take_cells(cells: CellMask, first_bit: u32, count: u32) -> CellMask {
     cells & !rest.rotate_left(first_bit)
 }
 
+/// Returns the non-empty `cells`, and the cells between them that are not `excluded`.
+pub fn fill_gaps(cells: CellMask, excluded: CellMask) -> CellMask {
+    let span = (CellMask::MAX << cells.trailing_zeros()) & (CellMask::MAX >> cells.leading_zeros());
+    cells | span & !excluded
+}
+
 /// An immutable set of cells, stored as the masks of the regions that it touches.
 #[derive(Clone, Debug, Default)]
 pub struct MaskList {

@@ -100,6 +100,50 @@ impl Layout {
             })
     }
 
+    /// Returns those `cells` of which `selection` has every byte. It may omit some whose bytes are in
+    /// several runs.
+    pub fn select_dense_cells(
+        &self,
+        selection: &Selection,
+        region: RegionId,
+        cells: CellMask,
+    ) -> CellMask {
+        if cells == 0 {
+            return 0;
+        }
+        let cell_bytes = 1 << self.manifest.cell_shift();
+        let [first, last] = [cells, 1 << cells.ilog2()]
+            .map(|cells| self.get_cell(cells::get_first_cell(region, cells)));
+        if first.file == last.file {
+            let mut has_long_run = false;
+            if let Some(extent) = selection.get_extent(first.file) {
+                let window = first.offsets.start..last.offsets.end;
+                extent.for_each_long_run(window, cell_bytes, |_| has_long_run = true);
+            }
+            if !has_long_run {
+                return 0;
+            }
+        }
+        let mut dense = 0;
+        for (segment, part) in self.iter_segments(region, cells) {
+            let Some(extent) = selection.get_extent(self.manifest.get_segment_file(segment)) else {
+                continue;
+            };
+            let grid = self.manifest.get_cell_grid(segment);
+            let [first, last] =
+                [part, 1 << part.ilog2()].map(|it| cells::get_first_cell(region, it));
+            extent.for_each_long_run(grid.get_offsets(first..last + 1), cell_bytes, |run| {
+                let is_partial = |offset, bound| offset % cell_bytes != 0 && offset != bound;
+                let start =
+                    grid.get_cell(run.start) + u32::from(is_partial(run.start, grid.bounds.start));
+                let end =
+                    grid.get_cell(run.end - 1) + u32::from(!is_partial(run.end, grid.bounds.end));
+                dense |= cells::get_range_mask(region, start.into()..end.into());
+            });
+        }
+        dense & cells
+    }
+
     pub fn count_selected_bytes(
         &self,
         selection: &Selection,
@@ -108,5 +152,46 @@ impl Layout {
     ) -> u64 {
         let runs = self.iter_runs(region, cells);
         runs.map(|run| run.count_selected_bytes(selection)).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cep_layout::{Extent, ManifestBuilder, SelectionItem};
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn dense_cells_are_those_that_long_runs_fill() {
+        let mut builder = ManifestBuilder::new();
+        for name in ["a", "b"] {
+            let segments = [0..300_001, 300_001..800_000].map(|run| (run.into(), [0; 32]));
+            builder.add_file(name, 800_000, segments).unwrap();
+        }
+        let layout = Layout::new(Arc::new(builder.finish()));
+        let mut rng = StdRng::seed_from_u64(5);
+        for _ in 0..200 {
+            let items = [0, 1].map(|file| {
+                let starts = [(); 4].map(|()| rng.random_range(0..700_000));
+                let runs = starts.map(|start| start..start + rng.random_range(16_384..100_000));
+                SelectionItem::new(file, Some(Extent::from(&runs.into_iter().collect())))
+            });
+            let selection = Selection::new(items).unwrap();
+            for region in 0..2 {
+                let cells = layout.get_region_mask(region) & rng.random::<u64>();
+                let is_dense = |&bit: &CellMask| {
+                    let cell = layout.get_cell(cells::get_first_cell(region, bit));
+                    cell.count_selected_bytes(&selection) == cell.count_bytes()
+                };
+                let bits = (0..64).map(|bit| cells & 1 << bit).filter(|&bit| bit != 0);
+                let expected: CellMask = bits.filter(is_dense).sum();
+                assert_eq!(
+                    layout.select_dense_cells(&selection, region, cells),
+                    expected
+                );
+            }
+        }
     }
 }

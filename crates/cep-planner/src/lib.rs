@@ -7,7 +7,7 @@
 //!
 //! | Modules | Job |
 //! |---|---|
-//! | `cells`, `peers`, `caches`, `sampler`, `settings`, `time_scale` | Masks, identities and the time scale |
+//! | `cells`, `region_set`, `peers`, `caches`, `sampler`, `settings`, `leader_load`, `time_scale` | Masks, identities and the time scale |
 //! | `layout`, `storage`, `sample` | The bytes and the holders of a cell |
 //! | `index`, `jobs`, `network`, `history`, `admission` | Demand and relays; jobs; links; a receiver's past sources; the limit of a node's receivers |
 //! | `flow`, `assignments` | The holders' first copies; the assignments in progress |
@@ -28,9 +28,11 @@ mod history;
 mod index;
 mod jobs;
 mod layout;
+mod leader_load;
 mod network;
 mod peers;
 mod planner;
+mod region_set;
 mod routing;
 mod sample;
 mod sampler;

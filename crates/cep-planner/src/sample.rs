@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use cep_layout::{Cell, Extent, FileId, LEAF_BYTES, Selection};
+use cep_layout::{Cell, Extent, ExtentCursor, FileId, LEAF_BYTES, Selection};
 
 use crate::cells::{self, CellMask, RegionId};
 use crate::layout::Layout;
@@ -15,6 +15,8 @@ use crate::sampler::Sampler;
 pub type Points = u32;
 
 const CELL_COUNT: u32 = Points::BITS / 4;
+/// The number of bytes that [`has_coverage`] tests.
+const PROBE_COUNT: u32 = 3;
 /// The points at the ends of runs. They detect the narrow edges that a similar selection lacks.
 const EDGE_POINTS: Points = 0xcccc_cccc;
 
@@ -42,16 +44,16 @@ impl Sample {
         (region, cells): (RegionId, CellMask),
     ) -> Self {
         let (mut sample, phase) = (Self::default(), sampler.draw_fraction());
+        let mut cursor = SelectionCursor::new(selection);
         for (index, slot) in sample.cells.iter_mut().enumerate() {
             let position = (index as f64 + phase) / f64::from(CELL_COUNT);
-            let skipped_count = (position * f64::from(cells.count_ones())) as u32;
-            let rest = cells & !cells::take_cells(cells, 0, skipped_count);
+            let rest = skip_cells(cells, position);
             let cell = layout.get_cell(cells::get_first_cell(region, rest));
             let is_contiguous = cell.count_bytes() == cell.offsets.end - cell.offsets.start;
             let fraction = sampler.draw_fraction();
-            let offsets = match selection.get_extent(cell.file) {
-                Some(extent) if is_contiguous && subtracted.is_empty() => {
-                    draw_points(extent, &cell.offsets, fraction)
+            let offsets = match cursor.find_part(&cell) {
+                Some((extent, base, window)) if is_contiguous && subtracted.is_empty() => {
+                    draw_points(extent, &window, fraction).map(|offset| base + offset)
                 }
                 _ => draw_points(
                     &subtract_selections(&cell, selection, subtracted),
@@ -70,19 +72,12 @@ impl Sample {
 
     /// Returns those `points` whose leaf `selection` touches.
     pub fn select_covered(&self, selection: &Selection, points: Points) -> Points {
-        let (mut covered, mut rest, mut cached) = (0, points & !self.received, None);
+        let (mut covered, mut rest) = (0, points & !self.received);
+        let mut cursor = SelectionCursor::new(selection);
         while rest != 0 {
             let index = rest.trailing_zeros() as usize;
-            let (_, file, offsets) = self.cells[index / 4];
-            let start = offsets[index % 4] / LEAF_BYTES * LEAF_BYTES;
-            let (_, extent) = *cached.insert(
-                cached
-                    .filter(|&(other, _)| other == file)
-                    .unwrap_or_else(|| (file, selection.get_extent(file))),
-            );
-            covered |= Points::from(
-                extent.is_some_and(|extent| extent.overlaps(&(start..start + LEAF_BYTES))),
-            ) << index;
+            let (_, file, offsets) = &self.cells[index / 4];
+            covered |= Points::from(cursor.has_leaf(*file, offsets[index % 4])) << index;
             rest &= rest - 1;
         }
         covered
@@ -102,6 +97,79 @@ impl Sample {
         let first_points = cells.map(|points| points & points.wrapping_neg());
         first_points.filter(|&point| point != 0).take(count).sum()
     }
+}
+
+/// Looks up offsets of a selection that lie near each other.
+struct SelectionCursor<'a> {
+    selection: &'a Selection,
+    last_file: Option<FileId>,
+    cursor: Option<ExtentCursor<'a>>,
+}
+
+impl<'a> SelectionCursor<'a> {
+    fn new(selection: &'a Selection) -> Self {
+        Self {
+            selection,
+            last_file: None,
+            cursor: None,
+        }
+    }
+
+    fn find_cursor(&mut self, file: FileId) -> Option<&mut ExtentCursor<'a>> {
+        if self.last_file.replace(file) != Some(file) {
+            self.cursor = self.selection.get_extent(file).map(ExtentCursor::new);
+        }
+        self.cursor.as_mut()
+    }
+
+    /// Returns the result of [`ExtentCursor::find_part`], and the relative offsets of `cell`.
+    fn find_part(&mut self, cell: &Cell<'_>) -> Option<(&'a Extent, u64, Range<u64>)> {
+        let (part, base) = self.find_cursor(cell.file)?.find_part(&cell.offsets);
+        Some((
+            part,
+            base,
+            cell.offsets.start - base..cell.offsets.end - base,
+        ))
+    }
+
+    /// Returns whether the selection touches the leaf of `offset`.
+    fn has_leaf(&mut self, file: FileId, offset: u64) -> bool {
+        let start = offset / LEAF_BYTES * LEAF_BYTES;
+        (self.find_cursor(file)).is_some_and(|it| it.overlaps(&(start..start + LEAF_BYTES)))
+    }
+}
+
+/// Returns `cells` without the first `share` of them, which is below 1.
+fn skip_cells(cells: CellMask, share: f64) -> CellMask {
+    cells & !cells::take_cells(cells, 0, (share * f64::from(cells.count_ones())) as u32)
+}
+
+/// Returns whether `relays` together seem to have about `share` of the bytes of `selection` in the
+/// non-empty `cells`. It tests far fewer bytes than a [`Sample`] has.
+pub fn has_coverage<'a>(
+    layout: &Layout,
+    sampler: &Sampler,
+    (selection, relays): (&Selection, impl Iterator<Item = &'a Selection> + Clone),
+    (region, cells): (RegionId, CellMask),
+    share: f64,
+) -> bool {
+    let mut cursor = SelectionCursor::new(selection);
+    let misses = (0..PROBE_COUNT).filter(|&index| {
+        let rest = skip_cells(cells, (f64::from(index) + 0.5) / f64::from(PROBE_COUNT));
+        let cell = layout.get_cell(cells::get_first_cell(region, rest));
+        cursor
+            .find_part(&cell)
+            .is_none_or(|(extent, base, window)| {
+                let [start, end] =
+                    [window.start, window.end].map(|it| extent.count_bytes_before(it));
+                let rank = start + (sampler.draw_fraction() * (end - start) as f64) as u64;
+                let offset = base + extent.find_byte_by_rank(rank).unwrap_or(window.start);
+                !(relays.clone())
+                    .any(|relay| SelectionCursor::new(relay).has_leaf(cell.file, offset))
+            })
+    });
+    let max_miss_count = ((1.0 - share) * f64::from(PROBE_COUNT) + 0.7) as usize;
+    misses.take(max_miss_count + 1).count() <= max_miss_count
 }
 
 /// Returns the bytes of `selection` in `cell` that no `subtracted` one selects. If none remain, a

@@ -14,6 +14,7 @@ use crate::caches::Caches;
 use crate::history::History;
 use crate::index::{DemandIndex, Request, Role};
 use crate::jobs::Jobs;
+use crate::leader_load::LeaderLoad;
 use crate::network::{MAX_PRICE, Network};
 use crate::peers::{Peer, PeerKey, Peers};
 use crate::sampler::Sampler;
@@ -58,6 +59,7 @@ pub struct State {
     pub time_scale: TimeScale,
     /// The round of the periodic work: that of the shortest job, if the leader has the CPU time.
     pub periodic_round_s: f64,
+    pub load: LeaderLoad,
     pub jobs: Jobs,
     pub sampler: Sampler,
     pub peers: Peers,
@@ -89,6 +91,7 @@ impl State {
             now: 0.0,
             time_scale: TimeScale::default(),
             periodic_round_s: TimeScale::default().round_s,
+            load: LeaderLoad::default(),
             jobs: Jobs::default(),
             sampler: Sampler::new(term),
             peers: Peers::default(),
@@ -397,7 +400,9 @@ impl State {
         }
         let requests = self.index.iter().map(|(_, request)| request);
         self.time_scale.unreported_count = requests.filter(|it| !it.has_snapshot).count();
-        (self.time_scale).update_load(jobs.iter().map(|(_, workers)| workers.len()).sum());
+        self.load.update_factors(self.now, old_round_s);
+        let active_count = jobs.iter().map(|(_, workers)| workers.len()).sum();
+        self.time_scale.update_load(active_count, &self.load);
         let mut all_times = Vec::new();
         for (share, workers) in &jobs {
             all_times.extend(self.update_job(*share, workers));

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use crate::cells::{CellCounts, CellMask, MaskList, RegionId};
 use crate::layout::Layout;
 use crate::peers::PeerKey;
+use crate::region_set::RegionSet;
 
 /// The cells of a version that one holder serves.
 #[derive(Debug)]
@@ -18,6 +19,8 @@ struct Share {
     node: NodeId,
     intact: MaskList,
     damaged: MaskList,
+    /// The regions of `intact`.
+    regions: RegionSet,
 }
 
 /// The cells of a region that one holder serves.
@@ -92,9 +95,11 @@ impl Storage {
     ) {
         self.remove_share(holder);
         let stored = layout.manifest.find_cells(&holdings.segments);
+        let intact = MaskList::new(stored.subtract(&holdings.damaged_cells).iter());
         let share = Share {
             node,
-            intact: MaskList::new(stored.subtract(&holdings.damaged_cells).iter()),
+            regions: intact.iter().map(|(region, _)| region).collect(),
+            intact,
             damaged: MaskList::new(stored.intersect(&holdings.damaged_cells).iter()),
         };
         self.update_regions(&share, CellCounts::add);
@@ -144,6 +149,11 @@ impl Storage {
     /// Returns all cells of which `holder` has an intact copy.
     pub fn find_share(&self, holder: PeerKey) -> Option<&MaskList> {
         Some(&self.shares.get(&holder)?.intact)
+    }
+
+    /// Returns the regions of [`Self::find_share`].
+    pub fn find_regions(&self, holder: PeerKey) -> Option<&RegionSet> {
+        Some(&self.shares.get(&holder)?.regions)
     }
 
     /// Returns the cells of `region` of which some live holder in the placement has an intact copy.

@@ -5,6 +5,7 @@
 //! depends neither on its bytes nor on the link rates. With very many requests, rounds are
 //! *stretched*, so that each request costs the leader less. See `journal/leader-scale.md`.
 
+use crate::leader_load::LeaderLoad;
 use crate::settings::Settings;
 
 /// A hot cell needs a few rounds per doubling of its copies, so long rounds starve large jobs.
@@ -18,11 +19,6 @@ const ASSIGNMENT_ROUNDS: f64 = 0.6;
 const WINDOW_ROUNDS: f64 = 12.0;
 /// The number of full rounds over which they grow. They shrink over twice as many.
 const RAMP_ROUNDS: f64 = 4.0;
-/// The dispatcher's standing queue from which the leader is overloaded, the factor by which a tick
-/// then lengthens the rounds, and the limit of the product.
-const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.2;
-const OVERLOAD_GROWTH: f64 = 1.1;
-const MAX_OVERLOAD_FACTOR: f64 = 6.0;
 /// The number of requests up to which searches have their full size and assignments their least.
 const FULL_SEARCH_REQUEST_COUNT: f64 = 1500.0;
 /// The number of requests from which searches shrink with the square root of it.
@@ -63,10 +59,10 @@ pub struct TimeScale {
     pub unreported_count: usize,
     /// The factor by which rounds are longer because the leader is short of CPU time.
     pub overload_factor: f64,
+    /// The factor by which searches are smaller because the leader is short of CPU time.
+    search_divisor: f64,
     /// The factor by which [`STRETCHED_ROUND_S`] lengthens the round.
     pub stretch_factor: f64,
-    /// The shortest time that a receiver has waited for the dispatcher since the last update.
-    min_queue_delay_s: Option<f64>,
 }
 
 impl Default for TimeScale {
@@ -79,16 +75,23 @@ impl Default for TimeScale {
             active_count: 0,
             unreported_count: 0,
             overload_factor: 1.0,
+            search_divisor: 1.0,
             stretch_factor: 1.0,
-            min_queue_delay_s: None,
         }
     }
 }
 
 impl TimeScale {
-    /// Returns a factor from 1 to 4 that grows with the number of requests.
+    /// Returns a factor from 1 to 4 that grows with the number of requests and the leader's load.
     pub fn get_load_factor(&self) -> f64 {
-        (self.active_count as f64 / FULL_SEARCH_REQUEST_COUNT).clamp(1.0, 4.0)
+        (self.active_count as f64 / FULL_SEARCH_REQUEST_COUNT)
+            .max(self.search_divisor)
+            .clamp(1.0, 4.0)
+    }
+
+    /// Returns the part of the search divisor beyond the load factor. Optional searches become rarer by it.
+    pub fn get_scan_divisor(&self) -> f64 {
+        (self.search_divisor / 4.0).max(1.0)
     }
 
     /// Scales the size of a search, so that the leader's work grows more slowly than the requests.
@@ -99,7 +102,8 @@ impl TimeScale {
     /// Scales a size that is constant up to [`LARGE_REQUEST_COUNT`].
     pub fn scale_scan(&self, count: usize) -> usize {
         let factor = (self.active_count as f64 / LARGE_REQUEST_COUNT).max(1.0);
-        ((count as f64 / factor.sqrt()).ceil() as usize).max(count.min(2))
+        ((count as f64 / factor.sqrt().max(self.get_scan_divisor())).ceil() as usize)
+            .max(count.min(2))
     }
 
     /// Scales the size of a scan that costs a cache miss per item, so that the work of all requests
@@ -123,29 +127,17 @@ impl TimeScale {
         SILENCE_S.max(SILENCE_ROUNDS * self.round_s)
     }
 
-    pub fn record_queue_delay(&mut self, delay_s: f64) {
-        self.min_queue_delay_s = Some(delay_s.min(self.min_queue_delay_s.unwrap_or(delay_s)));
-    }
-
-    /// Updates the load of the leader, which has `active_count` incomplete workers.
-    pub fn update_load(&mut self, active_count: usize) {
-        // Longer rounds have fewer assignments, so an overloaded leader loses precision and not
-        // throughput.
-        let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / self.round_s;
-        let exponent = if delay_rounds > MAX_QUEUE_DELAY_ROUNDS {
-            1.0
-        } else {
-            -0.75
-        };
-        self.overload_factor =
-            (self.overload_factor * OVERLOAD_GROWTH.powf(exponent)).clamp(1.0, MAX_OVERLOAD_FACTOR);
+    /// Takes the `load` of the leader, which has `active_count` incomplete workers.
+    pub fn update_load(&mut self, active_count: usize, load: &LeaderLoad) {
         self.active_count = active_count;
+        (self.search_divisor, self.overload_factor) = (load.search_divisor, load.overload_factor);
     }
 
     /// Takes the load of the leader from the time scale of all requests.
     pub fn copy_load(&mut self, cluster: &Self) {
         (self.active_count, self.overload_factor) = (cluster.active_count, cluster.overload_factor);
         self.unreported_count = cluster.unreported_count;
+        self.search_divisor = cluster.search_divisor;
     }
 
     /// Updates the remaining time and the round of `workers`. Their sources need at least `upload_s`.
@@ -207,7 +199,7 @@ mod tests {
             window_s,
         };
         let mut time_scale = TimeScale::default();
-        time_scale.update_load(active_count);
+        time_scale.update_load(active_count, &LeaderLoad::default());
         time_scale.update_round(&Settings::default(), &[worker], 0.0);
         time_scale
     }

@@ -11,7 +11,7 @@ use cep_messages::session::{
 };
 use cep_messages::share::{DEFAULT_WEIGHT, Owner, Share, Weight};
 
-use super::{HolderSession, Leader, Session, SessionId, SessionKind};
+use super::{HolderSession, Leader, PeerKind, Session, SessionId, SessionKind};
 use crate::nodes::NodeRecord;
 use crate::state::ClusterState;
 
@@ -45,6 +45,14 @@ pub struct WorkerAttachment {
 }
 
 impl Attachment {
+    pub fn get_kind(&self) -> PeerKind {
+        match self {
+            Self::Holder { .. } => PeerKind::Holder,
+            Self::Worker(worker) if worker.registration.is_delegated => PeerKind::DelegatedTask,
+            Self::Worker(_) | Self::Stage(_) | Self::Agent(..) => PeerKind::Receiver,
+        }
+    }
+
     /// Returns it with the `weight` of its caller's credential.
     pub fn with_weight(self, weight: Weight) -> Self {
         match self {

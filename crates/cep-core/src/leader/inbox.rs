@@ -20,12 +20,26 @@ use super::{MAX_BATCH_EVENTS, SessionId};
 /// The most assignment results in a merged report. A receiver has far fewer assignments.
 const MAX_MERGED_RESULT_COUNT: usize = 4096;
 
+/// The events of a batch that the attachments of delegated tasks get ahead of the reports.
+const MIN_DELEGATED_EVENT_COUNT: usize = MAX_BATCH_EVENTS / 2;
+/// The number of missing cells up to which a snapshot is that of a small request.
+const MAX_SMALL_CELL_COUNT: u64 = 9;
+
+/// Decides how soon an attachment is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PeerKind {
+    Holder,
+    Receiver,
+    /// A task whose agent pulls for it. The planner does not know it.
+    DelegatedTask,
+}
+
 /// An event of one session. `A` is the driver's request for an attachment.
 #[derive(Debug)]
 pub enum Input<A> {
     Attach {
         request: A,
-        is_holder: bool,
+        kind: PeerKind,
     },
     Report(Report),
     /// The session's connection has been silent for too long.
@@ -37,7 +51,7 @@ pub enum Input<A> {
 impl<A> Input<A> {
     fn is_urgent(&self) -> bool {
         match self {
-            Self::Attach { is_holder, .. } => *is_holder,
+            Self::Attach { kind, .. } => *kind == PeerKind::Holder,
             Self::Report(report) => matches!(
                 report,
                 Report::Holder(HolderReport::Holdings(_) | HolderReport::Cache(_))
@@ -49,11 +63,14 @@ impl<A> Input<A> {
 
 /// The mailboxes that have input, in the order of their oldest input.
 pub struct Inbox<A> {
-    mailboxes: FxHashMap<SessionId, Mailbox<A>>,
+    mailboxes: FxHashMap<SessionId, Box<Mailbox<A>>>,
     /// May name sessions whose mailboxes were taken as urgent.
     queue: VecDeque<SessionId>,
-    /// Attachments are cheap, and tell the planner how many receivers to expect.
-    attachment_queue: VecDeque<SessionId>,
+    /// The attachments of receivers, which tell the planner how many to expect, and the snapshots of
+    /// small requests. Both are cheap.
+    priority_queue: VecDeque<SessionId>,
+    /// There can be a hundred of these attachments per receiver, and no plan depends on them.
+    delegated_queue: VecDeque<SessionId>,
     urgent_queue: VecDeque<SessionId>,
 }
 
@@ -86,7 +103,8 @@ impl<A> Default for Inbox<A> {
         Self {
             mailboxes: FxHashMap::default(),
             queue: VecDeque::new(),
-            attachment_queue: VecDeque::new(),
+            priority_queue: VecDeque::new(),
+            delegated_queue: VecDeque::new(),
             urgent_queue: VecDeque::new(),
         }
     }
@@ -104,12 +122,22 @@ impl<A> Inbox<A> {
         }
         let is_urgent = input.is_urgent();
         let mailbox = self.mailboxes.entry(session).or_insert_with(|| {
-            let queue = match input {
-                Input::Attach { .. } => &mut self.attachment_queue,
+            let queue = match &input {
+                Input::Attach {
+                    kind: PeerKind::DelegatedTask,
+                    ..
+                } => &mut self.delegated_queue,
+                Input::Attach { .. } => &mut self.priority_queue,
+                Input::Report(Report::Worker(WorkerReport::Snapshot(snapshot)))
+                    if snapshot.held_bytes == 0
+                        && snapshot.missing_cells.count() <= MAX_SMALL_CELL_COUNT =>
+                {
+                    &mut self.priority_queue
+                }
                 _ => &mut self.queue,
             };
             queue.extend((!is_urgent).then_some(session));
-            Mailbox::new()
+            Box::new(Mailbox::new())
         });
         if is_urgent && !std::mem::replace(&mut mailbox.is_urgent, true) {
             self.urgent_queue.push_back(session);
@@ -119,22 +147,31 @@ impl<A> Inbox<A> {
 
     /// Moves the urgent mailboxes to `batch`, until that has [`MAX_BATCH_EVENTS`].
     pub fn take_urgent(&mut self, batch: &mut Vec<(SessionId, Input<A>)>) {
-        Self::take_mailboxes(&mut self.mailboxes, &mut self.urgent_queue, batch);
+        Self::take_mailboxes(
+            &mut self.mailboxes,
+            &mut self.urgent_queue,
+            batch,
+            MAX_BATCH_EVENTS,
+        );
     }
 
     /// Like [`Self::take_urgent`], and continues with the attachments and then the other mailboxes.
     pub fn take_batch(&mut self, batch: &mut Vec<(SessionId, Input<A>)>) {
         self.take_urgent(batch);
-        Self::take_mailboxes(&mut self.mailboxes, &mut self.attachment_queue, batch);
-        Self::take_mailboxes(&mut self.mailboxes, &mut self.queue, batch);
+        let (mailboxes, delegated) = (&mut self.mailboxes, &mut self.delegated_queue);
+        Self::take_mailboxes(mailboxes, &mut self.priority_queue, batch, MAX_BATCH_EVENTS);
+        Self::take_mailboxes(mailboxes, delegated, batch, MIN_DELEGATED_EVENT_COUNT);
+        Self::take_mailboxes(mailboxes, &mut self.queue, batch, MAX_BATCH_EVENTS);
+        Self::take_mailboxes(mailboxes, delegated, batch, MAX_BATCH_EVENTS);
     }
 
     fn take_mailboxes(
-        mailboxes: &mut FxHashMap<SessionId, Mailbox<A>>,
+        mailboxes: &mut FxHashMap<SessionId, Box<Mailbox<A>>>,
         queue: &mut VecDeque<SessionId>,
         batch: &mut Vec<(SessionId, Input<A>)>,
+        max_length: usize,
     ) {
-        while batch.len() < MAX_BATCH_EVENTS
+        while batch.len() < max_length
             && let Some(session) = queue.pop_front()
         {
             if let Some(mailbox) = mailboxes.remove(&session) {
@@ -280,11 +317,8 @@ mod tests {
         Input::Report(Report::Holder(HolderReport::Holdings(table)))
     }
 
-    fn create_attachment(is_holder: bool) -> Input<()> {
-        Input::Attach {
-            request: (),
-            is_holder,
-        }
+    fn create_attachment(kind: PeerKind) -> Input<()> {
+        Input::Attach { request: (), kind }
     }
 
     fn assert_batch(
@@ -330,20 +364,20 @@ mod tests {
     fn changes_of_sources_overtake_other_input() {
         assert_batch(
             [
-                (1, create_attachment(false)),
+                (1, create_attachment(PeerKind::Receiver)),
                 (2, create_progress(0..1)),
-                (3, create_attachment(true)),
+                (3, create_attachment(PeerKind::Holder)),
                 (4, create_holdings(&[(1, 1)])),
                 (4, create_holdings(&[(2, 1)])),
                 (4, create_holdings(&[(1, 2)])),
                 (2, Input::LeaseExpiry),
             ],
             &[
-                (3, create_attachment(true)),
+                (3, create_attachment(PeerKind::Holder)),
                 (4, create_holdings(&[(1, 2), (2, 1)])),
                 (2, create_progress(0..1)),
                 (2, Input::LeaseExpiry),
-                (1, create_attachment(false)),
+                (1, create_attachment(PeerKind::Receiver)),
             ],
         );
     }
@@ -351,9 +385,49 @@ mod tests {
     #[test]
     fn attachments_overtake_reports() {
         assert_batch(
-            [(1, create_progress(0..1)), (2, create_attachment(false))],
-            &[(2, create_attachment(false)), (1, create_progress(0..1))],
+            [
+                (1, create_progress(0..1)),
+                (2, create_attachment(PeerKind::Receiver)),
+            ],
+            &[
+                (2, create_attachment(PeerKind::Receiver)),
+                (1, create_progress(0..1)),
+            ],
         );
+    }
+
+    #[test]
+    fn only_the_snapshot_of_a_small_request_overtakes_reports() {
+        let create_request = |cell_count| {
+            Input::Report(Report::Worker(WorkerReport::Snapshot(Snapshot {
+                missing_cells: (0..cell_count).into(),
+                ..Snapshot::default()
+            })))
+        };
+        assert_batch(
+            [
+                (1, create_progress(0..1)),
+                (2, create_request(100)),
+                (3, create_request(2)),
+            ],
+            &[
+                (3, create_request(2)),
+                (1, create_progress(0..1)),
+                (2, create_request(100)),
+            ],
+        );
+    }
+
+    #[test]
+    fn delegated_tasks_and_reports_share_a_batch() {
+        let (mut inbox, mut batch) = (Inbox::default(), Vec::new());
+        for id in 0..1000 {
+            inbox.push(SessionId(id), create_attachment(PeerKind::DelegatedTask));
+        }
+        (1000..2000).for_each(|id| inbox.push(SessionId(id), create_progress(0..1)));
+        inbox.take_batch(&mut batch);
+        let attachment_count = batch.iter().filter(|(id, _)| id.0 < 1000).count();
+        assert_eq!((attachment_count, batch.len()), (256, 512));
     }
 
     #[test]
@@ -364,7 +438,7 @@ mod tests {
             create_progress(0..1),
             create_failures(2),
             Input::Close,
-            create_attachment(false),
+            create_attachment(PeerKind::Receiver),
         ];
         assert_batch(
             inputs.map(|input| (1, input)),
@@ -377,11 +451,11 @@ mod tests {
         let inputs = [
             create_snapshot(1),
             Input::LeaseExpiry,
-            create_attachment(false),
+            create_attachment(PeerKind::Receiver),
         ];
         assert_batch(
             inputs.map(|input| (1, input)),
-            &[(1, create_attachment(false))],
+            &[(1, create_attachment(PeerKind::Receiver))],
         );
     }
 }

@@ -37,8 +37,9 @@ pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
 pub use attach::Attachment;
 pub use cep_planner::Settings as PlannerSettings;
-pub use inbox::{Inbox, Input};
+pub use inbox::{Inbox, Input, PeerKind};
 pub use observation::{HolderObservation, Observation};
+pub use rates::DownloadSlot;
 use rates::Rates;
 use sites::SiteCaches;
 pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
@@ -167,7 +168,7 @@ impl Leader {
         match (report, &mut session.kind) {
             (Report::Worker(WorkerReport::Download(download)), _) => {
                 if matches!(session.subject, Subject::Request(_)) {
-                    self.rates.handle_download(now, session.peer, &download);
+                    (self.rates.open_download_slot(session.peer)).record_download(now, &download);
                 }
             }
             (Report::Worker(report), SessionKind::Receiver { has_snapshot, .. }) => {
@@ -197,6 +198,19 @@ impl Leader {
             }
             _ => {}
         }
+    }
+
+    /// Returns where the driver may store the [`WorkerReport::Download`]s of an attached request, in
+    /// place of passing them to [`Self::handle_report`].
+    pub fn open_download_slot(&mut self, session_id: SessionId) -> Option<DownloadSlot> {
+        let session = self.sessions.get(&session_id)?;
+        let is_request = matches!(session.subject, Subject::Request(_));
+        is_request.then(|| self.rates.open_download_slot(session.peer).clone())
+    }
+
+    /// Records that the leader's thread has worked for `duration`. A busy leader plans more coarsely.
+    pub fn record_busy_time(&mut self, duration: Duration) {
+        self.planner.record_busy_time(duration);
     }
 
     /// Removes a session that its peer has closed, or whose connection has.

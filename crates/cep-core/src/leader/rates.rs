@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use cep_layout::PeerId;
@@ -24,7 +25,7 @@ const BUSY_WINDOW: Duration = Duration::from_secs(2);
 /// The counters of requests and holders. They outlast a session, since its bytes have flowed too.
 #[derive(Default)]
 pub(super) struct Rates {
-    downloads: FxHashMap<PeerId, DownloadCounters>,
+    downloads: FxHashMap<PeerId, DownloadSlot>,
     uploads: FxHashMap<PeerId, UploadCounters>,
     /// The peers whose sessions have ended, in order of that time.
     detached: VecDeque<(Duration, PeerId)>,
@@ -45,19 +46,38 @@ struct UploadCounters {
     reported_at: Duration,
 }
 
-impl Rates {
-    pub fn handle_download(&mut self, now: Duration, peer: PeerId, download: &Download) {
+/// The last counters of one request. Any thread may replace them, which spares the leader's thread one
+/// report per task and second.
+#[derive(Clone, Default)]
+pub struct DownloadSlot(Arc<Mutex<Option<Arc<DownloadCounters>>>>);
+
+impl DownloadSlot {
+    /// Stores a report that has arrived at `now`, on the leader's clock.
+    pub fn record_download(&self, now: Duration, download: &Download) {
         if let Some(received_bytes) = CounterHistory::from_samples(now, &download.received_bytes) {
-            let counters = DownloadCounters {
+            let counters = Arc::new(DownloadCounters {
                 held_bytes: download.held_bytes,
                 max_bytes_per_s: download.max_bytes_per_s,
                 path_bytes_per_s: download.path_bytes_per_s,
                 agent_receiver: download.agent_receiver,
                 received_bytes,
                 reported_at: now,
-            };
-            self.downloads.insert(peer, counters);
+            });
+            *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(counters);
         }
+    }
+
+    fn get_counters(&self) -> Option<Arc<DownloadCounters>> {
+        self.0
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+    }
+}
+
+impl Rates {
+    pub fn open_download_slot(&mut self, peer: PeerId) -> &DownloadSlot {
+        self.downloads.entry(peer).or_default()
     }
 
     pub fn handle_upload(&mut self, now: Duration, peer: PeerId, load: UploadLoad) {
@@ -82,8 +102,8 @@ impl Rates {
         self.uploads.remove(&peer);
         let is_old = |time: Duration| time + HISTORY_DURATION < now;
         while let Some((_, peer)) = self.detached.pop_front_if(|(time, _)| is_old(*time)) {
-            let counters = self.downloads.get(&peer);
-            if !is_attached(peer) && counters.is_some_and(|counters| is_old(counters.reported_at)) {
+            let counters = self.get_download(peer);
+            if !is_attached(peer) && counters.is_none_or(|counters| is_old(counters.reported_at)) {
                 self.downloads.remove(&peer);
             }
         }
@@ -92,21 +112,23 @@ impl Rates {
 
     /// Returns the receiver that pulls for the request `peer`: that of its agent, or itself.
     pub fn get_receiver(&self, peer: PeerId) -> PeerId {
-        let counters = self.downloads.get(&peer);
+        let counters = self.get_download(peer);
         (counters.and_then(|counters| counters.agent_receiver)).unwrap_or(peer)
     }
 
-    pub fn get_download(&self, peer: PeerId) -> Option<&DownloadCounters> {
-        self.downloads.get(&peer)
+    pub fn get_download(&self, peer: PeerId) -> Option<Arc<DownloadCounters>> {
+        self.downloads.get(&peer)?.get_counters()
     }
 
     /// Returns the bytes per second that `peers` receive together.
     pub fn measure_download_rate(&self, now: Duration, peers: impl Iterator<Item = PeerId>) -> f64 {
-        let counters = peers.filter_map(|peer| self.downloads.get(&peer));
+        let counters = Vec::from_iter(peers.filter_map(|peer| self.get_download(peer)));
         measure_rate(
             now,
             RATE_WINDOW,
-            counters.map(|counters| (&counters.received_bytes, counters.reported_at)),
+            counters
+                .iter()
+                .map(|counters| (&counters.received_bytes, counters.reported_at)),
         )
     }
 

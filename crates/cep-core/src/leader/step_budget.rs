@@ -1,33 +1,47 @@
 //! Divides the leader's thread between reading events and planning.
 
+use std::ops::Range;
+use std::time::Duration;
+
 /// The most events that the driver handles between two steps.
 pub const MAX_BATCH_EVENTS: usize = 512;
 /// With one step per batch, a thread that is short of CPU time would read reports and assign almost
 /// nothing. See `journal/dispatch-policy.md`.
 const EVENTS_PER_STEP: usize = 2;
+/// The steps end after this multiple of the batch's duration, or after the least duration. New
+/// requests would otherwise wait for hundreds of long steps.
+const MAX_DURATION_FACTOR: u32 = 3;
+const MIN_STEPS_DURATION: Duration = Duration::from_millis(5);
 
 /// The steps that the driver may run before it reads the next batch of events.
 #[derive(Debug)]
 pub struct StepBudget {
     remaining_count: usize,
+    deadline: Duration,
 }
 
 impl StepBudget {
-    /// Returns the budget after a batch of `event_count` events. It allows at least one step.
-    pub fn new(event_count: usize) -> Self {
+    /// Returns the budget after a batch of `event_count` events, which took the times `batch`. It
+    /// allows at least one step.
+    pub fn new(event_count: usize, batch: Range<Duration>) -> Self {
+        let duration = MAX_DURATION_FACTOR * (batch.end - batch.start);
         Self {
             remaining_count: 1 + event_count / EVENTS_PER_STEP,
+            deadline: batch.end + duration.max(MIN_STEPS_DURATION),
         }
     }
 
     /// Returns whether another step may run, and counts it. Steps that replace the assignments of
     /// a lost source always may, and are not counted.
-    pub fn take_step(&mut self, has_orphans: bool) -> bool {
+    pub fn take_step(&mut self, now: Duration, has_orphans: bool) -> bool {
         if has_orphans {
             return true;
         }
         let is_allowed = self.remaining_count > 0;
         self.remaining_count -= usize::from(is_allowed);
+        if now >= self.deadline {
+            self.remaining_count = 0;
+        }
         is_allowed
     }
 }
@@ -37,11 +51,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn long_steps_end_the_budget() {
+        let mut budget = StepBudget::new(512, Duration::ZERO..Duration::from_millis(10));
+        let take_step = |time_ms| budget.take_step(Duration::from_millis(time_ms), false);
+        assert_eq!([10, 39, 40, 41].map(take_step), [true, true, true, false]);
+    }
+
+    #[test]
     fn orphans_are_replaced_beyond_the_budget() {
-        let mut budget = StepBudget::new(2);
+        let mut budget = StepBudget::new(2, Duration::ZERO..Duration::ZERO);
         let has_orphans = [true, false, true, false, false, true, false];
         assert_eq!(
-            has_orphans.map(|has_orphans| budget.take_step(has_orphans)),
+            has_orphans.map(|has_orphans| budget.take_step(Duration::ZERO, has_orphans)),
             [true, true, true, true, false, true, false]
         );
     }

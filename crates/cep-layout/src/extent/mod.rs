@@ -7,6 +7,7 @@
 mod builder;
 mod codec;
 mod combine;
+mod cursor;
 mod periodic;
 mod query;
 mod run_list;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub(crate) use builder::ExtentBuilder;
 pub(crate) use combine::{Combiner, Operation};
+pub use cursor::ExtentCursor;
 use run_list::RunList;
 
 use crate::error::check_limit;

@@ -120,6 +120,52 @@ impl Extent {
         }
     }
 
+    /// Calls `visitor` with the part in `window` of each run that has at least `min_length` bytes.
+    /// It does not enumerate shorter repeated runs, and does not join adjacent ones.
+    pub fn for_each_long_run(
+        &self,
+        window: Range<u64>,
+        min_length: u64,
+        mut visitor: impl FnMut(Range<u64>),
+    ) {
+        self.visit_long_runs(0, &window, min_length, &mut visitor);
+    }
+
+    /// `self.start` is relative to `base`.
+    fn visit_long_runs(
+        &self,
+        base: u64,
+        window: &Range<u64>,
+        min_length: u64,
+        visitor: &mut impl FnMut(Range<u64>),
+    ) {
+        let start = base + self.start;
+        let window = intersect_ranges(window, &(start..start + self.span));
+        match &self.shape {
+            _ if window.is_empty() || self.byte_count < min_length => {}
+            _ if self.max_gap == 0 => visitor(window),
+            Shape::Dense => visitor(window),
+            Shape::Runs(runs) => runs
+                .iter_from(window.start - start, self.span)
+                .map(|run| start + run.start..start + run.end)
+                .take_while(|run| run.start < window.end)
+                .filter(|run| run.end - run.start >= min_length)
+                .for_each(|run| visitor(intersect_ranges(&run, &window))),
+            Shape::Repeat(repeat) => {
+                let mut base = window.start - (window.start - start) % repeat.stride;
+                while base < window.end && repeat.body.byte_count >= min_length {
+                    (repeat.body).visit_long_runs(base, &window, min_length, visitor);
+                    base += repeat.stride;
+                }
+            }
+            Shape::Sequence(children) => children
+                [find_child(children, window.start - start, self.span)..]
+                .iter()
+                .take_while(|child| start + child.extent.start < window.end)
+                .for_each(|it| (it.extent).visit_long_runs(start, &window, min_length, visitor)),
+        }
+    }
+
     /// Returns the bytes in `window` as explicit ranges.
     pub fn expand(&self, window: Range<u64>) -> RangeSet {
         self.expand_blocks(window, 0)

@@ -66,6 +66,39 @@ fn assert_equivalent(extent: &Extent, bitmap: &Bitmap, rng: &mut StdRng) {
 }
 
 #[test]
+fn cursors_and_long_runs_match_bitmap() {
+    check_seeds(1000, |rng| {
+        let (extent, bitmap) = generate_extent(rng, LENGTH);
+        let mut cursor = ExtentCursor::new(&extent);
+        for _ in 0..20 {
+            let start = rng.random_range(0..LENGTH + 10);
+            let window = start..start + rng.random_range(1..200);
+            let count = bitmap.iter_offsets(window.clone()).count() as u64;
+            let (part, base) = cursor.find_part(&window);
+            assert_eq!(part.count_bytes(start - base..window.end - base), count);
+            assert_eq!(cursor.overlaps(&window), count > 0);
+        }
+        let (window, min_length) = (generate_window(rng, LENGTH), rng.random_range(1..100));
+        let select_long = |runs: Vec<std::ops::Range<u64>>| {
+            let long = runs
+                .into_iter()
+                .filter(|it| it.end - it.start >= min_length);
+            long.collect::<RangeSet>().clip(window.clone())
+        };
+        let mut visited = RangeSet::new();
+        extent.for_each_long_run(window.clone(), min_length, |run| visited.push(run));
+        // It may or may not join adjacent runs.
+        let unjoined = select_long(extent.iter_runs(0..LENGTH).collect());
+        assert!(unjoined.subtract(&visited).is_empty(), "{extent:?}");
+        assert!(
+            visited
+                .subtract(&select_long(bitmap.get_ranges()))
+                .is_empty()
+        );
+    });
+}
+
+#[test]
 fn queries_and_set_operations_match_bitmap() {
     check_seeds(2000, |rng| {
         let (left, left_bitmap) = generate_extent(rng, LENGTH);

@@ -32,8 +32,10 @@ const HOLDER_VERSION_COUNT: usize = 4;
 /// The number of unsuccessful searches up to which the pause grows: by a round for a receiver, and by
 /// a tenth of one for a holder.
 const MAX_MISS_COUNT: u32 = 3;
-/// In a stretched round, an idle receiver gets no offer after it has declined this many.
+/// In a stretched round, and at a busy leader, an idle receiver gets no offer after it has declined this many.
 const MAX_DECLINED_OFFER_COUNT: u32 = 2;
+/// The scan divisor from which the leader counts as busy.
+const MAX_OFFER_DIVISOR: f64 = 2.0;
 /// The longest pause between two unsuccessful searches, unless that is less than half a round.
 const MAX_RETRY_S: f64 = 2.0;
 /// The limit of the periodic searches of all receivers with an assignment, and of all without.
@@ -61,6 +63,8 @@ pub struct Dispatcher {
     waiting: SecondaryMap<PeerKey, f64>,
     holder_queue: VecDeque<PeerKey>,
     receiver_queue: VecDeque<PeerKey>,
+    /// The small requests whose first search is due. They are in `receiver_queue` too.
+    small_queue: VecDeque<PeerKey>,
     /// The receivers with assignments from a removed source.
     orphan_queue: VecDeque<PeerKey>,
     /// The incomplete receivers without an assignment, as of the last tick.
@@ -118,7 +122,10 @@ impl Dispatcher {
     }
 
     pub fn has_work(&self) -> bool {
-        self.has_orphans() || !self.holder_queue.is_empty() || !self.receiver_queue.is_empty()
+        self.has_orphans()
+            || !self.small_queue.is_empty()
+            || !self.holder_queue.is_empty()
+            || !self.receiver_queue.is_empty()
     }
 
     /// Returns whether the next search of a receiver has been waiting since before `time`.
@@ -139,6 +146,23 @@ impl Dispatcher {
         self.queue_offer(now, key);
     }
 
+    /// Queues the first search of a small request, ahead of the other receivers.
+    pub fn queue_small_request(&mut self, now: f64, key: PeerKey) {
+        self.queue_receiver(now, key);
+        self.small_queue.push_back(key);
+    }
+
+    /// Serves some of the requests of [`Self::queue_small_request`].
+    pub fn serve_small_requests(&mut self, state: &mut State) {
+        for _ in 0..STEP_HOLDER_COUNT {
+            if let Some(key) = self.small_queue.pop_front()
+                && self.schedules.contains_key(key)
+            {
+                self.serve_receiver(state, key);
+            }
+        }
+    }
+
     fn queue_offer(&mut self, now: f64, key: PeerKey) {
         if self.schedules[key].queued_at.is_none() {
             self.schedules[key].queued_at = Some(now);
@@ -153,7 +177,9 @@ impl Dispatcher {
         let peer = state.peers.get(source);
         if peer.is_some_and(|peer| peer.node.is_some()) {
             self.queue_holder(state.now, source);
-        } else if let Some(key) = search::search_children(state, source, region, get_budget) {
+        } else if !self.waiting.is_empty()
+            && let Some(key) = search::search_children(state, source, region, get_budget)
+        {
             self.schedules[key].offer = Some((source, region));
             self.queue_offer(state.now, key);
         }
@@ -198,7 +224,7 @@ impl Dispatcher {
                 && let Some(schedule) = self.schedules.get_mut(key)
                 && let Some(queued_at) = schedule.queued_at.take()
             {
-                state.time_scale.record_queue_delay(state.now - queued_at);
+                state.load.record_queue_delay(state.now - queued_at);
                 self.serve_receiver(state, key);
                 blocked.extend(is_blocked(state, key).then_some(key));
             }
@@ -225,8 +251,8 @@ impl Dispatcher {
         let schedule = &mut self.schedules[holder];
         let Some((key, draft)) = found else {
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
-            schedule.retry_at =
-                state.now + f64::from(schedule.miss_count) / 10.0 * state.periodic_round_s;
+            let pause_s = state.periodic_round_s / 10.0 * state.time_scale.get_scan_divisor();
+            schedule.retry_at = state.now + f64::from(schedule.miss_count) * pause_s;
             return None;
         };
         schedule.miss_count = 0;
@@ -290,7 +316,9 @@ impl Dispatcher {
     /// Sends the commands of a receiver, and lets it get offers if it is short of work.
     fn finish_dispatch(&mut self, state: &mut State, key: PeerKey) {
         let budget = Budget::compute(state, key);
-        let takes_offers = !state.get_time_scale(key).is_stretched()
+        let time_scale = state.get_time_scale(key);
+        let takes_offers = !time_scale.is_stretched()
+            && time_scale.get_scan_divisor() < MAX_OFFER_DIVISOR
             || state.assignments[key].assignments.is_empty()
                 && self.schedules[key].declined_offer_count < MAX_DECLINED_OFFER_COUNT;
         if budget.has_window

@@ -188,7 +188,12 @@ fn propose_receiver(
             - state.get_backlog_rounds(holder, waiter.key);
         let relay_value = match request.role {
             Role::Stage => routing::RECOVERY_BUDGET_ROUNDS,
-            Role::Relay if is_shared => 2.0 * f64::from(request.shape.density),
+            Role::Relay if is_shared => {
+                match waiter.dense & cells != 0 && !request.shape.is_dense() {
+                    true => 2.0,
+                    false => 2.0 * f64::from(request.shape.density),
+                }
+            }
             _ => 0.0,
         };
         (surplus > 0.0
@@ -218,7 +223,8 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
     let assignment = &account.assignments[position];
     let source = Some(assignment.get_source())
         .filter(|&source| state.now >= assignment.share_at && state.peers.contains(source))?;
-    let delay_rounds = SHARING_DELAY_ROUNDS[usize::from(state.get_time_scale(key).is_stretched())];
+    let delay_rounds = SHARING_DELAY_ROUNDS[usize::from(state.get_time_scale(key).is_stretched())]
+        .max(state.time_scale.get_scan_divisor());
     let is_late = state.now > assignment.due_at + round_s * delay_rounds;
     let budget_rounds = if is_late
         && !state

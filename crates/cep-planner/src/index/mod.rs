@@ -152,7 +152,7 @@ impl DemandIndex {
     }
 
     /// Creates the next entries of a request.
-    pub fn run_step(&mut self, key: PeerKey) {
+    pub fn run_step(&mut self, key: PeerKey, layout: &Layout) {
         let ([max_count, min_count], open_limit) = (STEP_ENTRY_COUNTS, self.get_open_entry_limit());
         let Some(mut unindexed) = self.requests[key].unindexed.take() else {
             return;
@@ -163,7 +163,7 @@ impl DemandIndex {
                 if self.requests[key].entries.len() >= MAX_ENTRY_FACTOR * open_limit {
                     self.free_oldest_entry(key, cells.0);
                 }
-                self.insert_entry(key, cells);
+                self.insert_entry(key, layout, cells);
             }
             if count >= min_count && self.requests[key].open_entries.len() >= open_limit {
                 break;
@@ -185,8 +185,13 @@ impl DemandIndex {
     }
 
     /// Records that a request holds `cells`.
-    pub fn complete_cells(&mut self, key: PeerKey, region: RegionId, cells: CellMask) {
-        let index = self.get_or_insert_entry(key, region);
+    pub fn complete_cells(
+        &mut self,
+        key: PeerKey,
+        layout: &Layout,
+        (region, cells): (RegionId, CellMask),
+    ) {
+        let index = self.get_or_insert_entry(key, layout, region);
         let completed = cells & self.requests[key].get_entry(index).missing;
         self.update_entry(key, index, |entry| {
             entry.missing &= !cells;
@@ -205,7 +210,12 @@ impl DemandIndex {
     }
 
     /// Returns the entry of a request in `region`. A new one has the cells of the last snapshot.
-    pub fn get_or_insert_entry(&mut self, key: PeerKey, region: RegionId) -> EntryIndex {
+    pub fn get_or_insert_entry(
+        &mut self,
+        key: PeerKey,
+        layout: &Layout,
+        region: RegionId,
+    ) -> EntryIndex {
         let request = &self.requests[key];
         if let Some(index) = request.entry_indexes.get(region) {
             return index;
@@ -217,7 +227,7 @@ impl DemandIndex {
         let [missing, held] = unindexed.map_or([0; 2], |unindexed| {
             [&unindexed.missing, &unindexed.held].map(|set| cells::get_mask(set, region))
         });
-        self.insert_entry(key, (region, missing, held))
+        self.insert_entry(key, layout, (region, missing, held))
     }
 
     fn get_open_entry_limit(&self) -> usize {
@@ -239,15 +249,24 @@ impl DemandIndex {
         }
     }
 
-    fn insert_entry(&mut self, key: PeerKey, (region, missing, held): RegionCells) -> EntryIndex {
+    fn insert_entry(
+        &mut self,
+        key: PeerKey,
+        layout: &Layout,
+        (region, missing, held): RegionCells,
+    ) -> EntryIndex {
         let request = &mut self.requests[key];
+        let dense = match request.shape.is_dense() {
+            true => CellMask::MAX,
+            false => layout.select_dense_cells(&request.selection, region, missing | held),
+        };
         let index = request
             .free_entries
             .pop()
             .unwrap_or(request.entries.len() as EntryIndex);
         match request.entries.get_mut(index as usize) {
-            Some(entry) => *entry = Entry::new(region),
-            None => request.entries.push(Entry::new(region)),
+            Some(entry) => *entry = Entry::new(region, dense),
+            None => request.entries.push(Entry::new(region, dense)),
         }
         request.entry_indexes.insert(region, index);
         request.stored_revision.set(None);
@@ -274,7 +293,7 @@ impl DemandIndex {
     /// Applies `update` to an entry, and keeps its region's counters and lists consistent.
     fn update_entry(&mut self, key: PeerKey, index: EntryIndex, update: impl FnOnce(&mut Entry)) {
         let request = &mut self.requests[key];
-        let (is_stage, is_dense) = (request.role == Role::Stage, request.shape.is_dense());
+        let is_stage = request.role == Role::Stage;
         let relay_mask = if request.role == Role::Leaf {
             0
         } else {
@@ -287,11 +306,14 @@ impl DemandIndex {
             entry.apply_window(window);
         }
         entry.assigned &= entry.missing;
-        let (needed, offered, held) = (
-            entry.get_needed(),
-            entry.get_offered() & relay_mask,
-            entry.held,
-        );
+        let (needed, offered) = (entry.get_needed(), entry.get_offered() & relay_mask);
+        let (held, dense) = (entry.held, entry.dense);
+        if (old_needed == 0) != (needed == 0) {
+            request.open_regions.set(entry.region, needed != 0);
+        }
+        if (old_offered == 0) != (offered == 0) {
+            request.offered_regions.set(entry.region, offered != 0);
+        }
 
         let regions = self
             .versions
@@ -301,7 +323,7 @@ impl DemandIndex {
         let create_member = |cells| Member {
             key,
             entry: index,
-            is_dense,
+            dense,
             cells,
             held,
         };

@@ -16,8 +16,8 @@ pub const UNLISTED: u32 = u32::MAX;
 pub struct Member {
     pub key: PeerKey,
     pub entry: EntryIndex,
-    /// Whether the request selects all bytes of its cells.
-    pub is_dense: bool,
+    /// The cells of which the request selects all bytes.
+    pub dense: CellMask,
     /// The needed cells of a waiter, or the offered cells of a relay.
     pub cells: CellMask,
     pub held: CellMask,
@@ -26,7 +26,7 @@ pub struct Member {
 /// The entries that need, or that offer, some cells of a region.
 #[derive(Debug, Default)]
 pub struct Members {
-    /// The number of entries with each cell, and of the dense ones.
+    /// The number of entries with each cell, and of those in which it is dense.
     pub counts: CellCounts,
     pub dense_counts: CellCounts,
     pub workers: Vec<Member>,
@@ -46,9 +46,7 @@ impl Members {
         // Most updates change only one of a region's lists, and must not load the other's counters.
         if old != member.cells {
             self.counts.replace(old, member.cells);
-            if member.is_dense {
-                self.dense_counts.replace(old, member.cells);
-            }
+            (self.dense_counts).replace(old & member.dense, member.cells & member.dense);
         }
         let list = if is_stage {
             &mut self.stages

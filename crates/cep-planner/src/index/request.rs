@@ -13,6 +13,7 @@ use super::region::{EntryIndex, UNLISTED};
 use super::shape::Shape;
 use super::unindexed::UnindexedCells;
 use crate::cells::{self, CellMask, RegionId};
+use crate::region_set::RegionSet;
 
 /// The state of one request in one region.
 #[derive(Clone, Debug)]
@@ -22,6 +23,8 @@ pub struct Entry {
     /// The missing cells that have an assignment.
     pub assigned: CellMask,
     pub held: CellMask,
+    /// The cells of which it selects all bytes. The few others of a dense request count too.
+    pub dense: CellMask,
     /// The cells outside the window of a stream.
     pub(super) deferred: CellMask,
     /// The cells in which a search has found relays for all bytes. Holders do not examine them again.
@@ -33,12 +36,13 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub(super) fn new(region: RegionId) -> Self {
+    pub(super) fn new(region: RegionId, dense: CellMask) -> Self {
         Self {
             region,
             missing: 0,
             assigned: 0,
             held: 0,
+            dense,
             deferred: 0,
             copied: Cell::new(0),
             open_index: UNLISTED,
@@ -55,6 +59,12 @@ impl Entry {
     /// Returns the missing cells that can use an assignment, whether they have one or not.
     pub fn get_admitted(&self) -> CellMask {
         self.missing & !self.deferred
+    }
+
+    /// Returns the cells whose needed bytes a relay with the `dense` cells probably has: those, and
+    /// the adjacent ones that this request does not fill either.
+    pub fn select_covered(&self, dense: CellMask) -> CellMask {
+        dense | (dense << 1 | dense >> 1) & !self.dense
     }
 
     /// Returns the cells that the request holds or is receiving.
@@ -93,6 +103,9 @@ pub struct Request {
     pub entries: Vec<Entry>,
     /// The entries that have needed cells, in any order.
     pub open_entries: Vec<EntryIndex>,
+    /// The regions of those entries, and of the entries that offer cells.
+    pub open_regions: RegionSet,
+    pub offered_regions: RegionSet,
     pub(super) entry_indexes: EntryIndexes,
     /// The entries without missing cells, oldest first, and those that are not in use.
     pub(super) complete_entries: VecDeque<EntryIndex>,
@@ -118,6 +131,8 @@ impl Request {
             stored_revision: Cell::new(None),
             entries: Vec::new(),
             open_entries: Vec::new(),
+            open_regions: RegionSet::default(),
+            offered_regions: RegionSet::default(),
             entry_indexes: EntryIndexes::default(),
             complete_entries: VecDeque::new(),
             free_entries: Vec::new(),

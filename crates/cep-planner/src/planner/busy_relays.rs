@@ -30,7 +30,7 @@ impl Planner {
             .flatten()
             .take(MAX_RELAY_COUNT)
             .any(|(relay, region, lost)| {
-                relay.is_dense
+                relay.dense & lost != 0
                     && state
                         .network
                         .find_upload_meter(state.network.get_owner(relay.key))

@@ -107,9 +107,11 @@ impl Planner {
         if self.has_orphans() {
             self.dispatcher.replace_orphans(&mut self.state);
         } else {
+            self.dispatcher.serve_small_requests(&mut self.state);
             let indexed = self.index_queue.pop_front();
             if let Some(key) = indexed.filter(|&key| self.state.peers.contains(key)) {
-                self.state.index.run_step(key);
+                let layout = &self.state.versions[&self.state.index[key].version].layout;
+                self.state.index.run_step(key, layout);
                 self.queue_receiver(key);
             }
             // Idle workers repeat their snapshots, so an overloaded leader never ends its indexing.
@@ -122,6 +124,11 @@ impl Planner {
             }
         }
         self.dispatcher.has_work() || self.is_indexing() || self.has_flow_step()
+    }
+
+    /// Records that the caller's thread has worked for `duration`. Searches shrink while it is busy.
+    pub fn record_busy_time(&mut self, duration: Duration) {
+        self.state.load.record_busy_time(duration.as_secs_f64());
     }
 
     /// Returns the next command and its recipient.
@@ -197,6 +204,16 @@ impl Planner {
             self.index_queue.push_back(key);
         }
         self.dispatcher.queue_receiver(self.state.now, key);
+    }
+
+    /// Indexes a new request at once if it is small, so that it waits for no large one.
+    fn start_small_request(&mut self, key: PeerKey) {
+        let state = &mut self.state;
+        if Budget::compute(state, key).is_small {
+            let layout = &state.versions[&state.index[key].version].layout;
+            state.index.run_step(key, layout);
+            self.dispatcher.queue_small_request(state.now, key);
+        }
     }
 
     /// Records that `key` has started to miss cells. The estimates are updated at once whenever the

@@ -44,6 +44,7 @@ impl Planner {
                 self.apply_snapshot(key, snapshot);
                 if was_complete && self.state.index[key].missing_cell_count > 0 {
                     self.record_demand(now, key);
+                    self.start_small_request(key);
                 }
             }
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
@@ -161,7 +162,8 @@ impl Planner {
             if state.gates.has_throttles() && has_sourceless_cell(state, key, (region, cells)) {
                 state.gates.record_direct_completion(state.now, key);
             }
-            state.index.complete_cells(key, region, cells);
+            let layout = &state.versions[&state.index[key].version].layout;
+            state.index.complete_cells(key, layout, (region, cells));
             trim_exclusions(state, key, region);
         }
         state.refresh_job(key);
@@ -230,7 +232,8 @@ fn adopt_assignment(
 ) {
     let mut pieces = Pieces::new();
     for (region, cells) in collect_masks(state, key, cells) {
-        let entry = state.index.get_or_insert_entry(key, region);
+        let layout = &state.versions[&state.index[key].version].layout;
+        let entry = state.index.get_or_insert_entry(key, layout, region);
         let cells = cells & state.index[key].get_entry(entry).missing;
         let cell_bytes = state.index[key].shape.cell_bytes as u64 + 1;
         pieces.extend((cells != 0).then_some(Piece {

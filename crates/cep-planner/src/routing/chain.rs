@@ -99,7 +99,7 @@ fn find_group_route(
         First::Offered(source) => Some(source),
         _ => None,
     };
-    let mut candidates = collect_candidates(router, (id, cells), &subtracted, offered);
+    let mut candidates = collect_candidates(router, (entry, cells), &subtracted, offered);
     if get_share(candidates.copies[0].points) > 0.95 {
         entry
             .copied
@@ -139,7 +139,7 @@ fn find_group_route(
     if !choice.is_dense {
         if candidates.get_scope(route.cells).count_ones() < Points::BITS / 2 {
             let source = Some(choice.leg.source);
-            candidates = collect_candidates(router, (id, route.cells), &subtracted, source);
+            candidates = collect_candidates(router, (entry, route.cells), &subtracted, source);
         }
         add_legs(router, &mut route, (id, region), &candidates);
     }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::candidates::{Candidate, Candidates, Copies};
 use super::router::{CANDIDATE_COUNT, Router, get_connection_rounds};
 use crate::cells::{CellMask, RegionId};
-use crate::index::{EntryIndex, Member, Region, Role};
+use crate::index::{Entry, EntryIndex, Member, Region, Role};
 use crate::peers::PeerKey;
 use crate::sample::{self, Points, Sample};
 use crate::state::State;
@@ -22,6 +22,7 @@ struct Collector<'a> {
     state: &'a State,
     id: RegionId,
     region: &'a Region,
+    entry: &'a Entry,
     cells: CellMask,
     /// The selections of the relays that have sent all that they have of `cells`.
     subtracted: &'a [&'a Selection],
@@ -39,11 +40,11 @@ struct Collector<'a> {
 /// Returns the candidates for `cells`. Only the relay `source` is certain to be among them.
 pub fn collect_candidates(
     router: &Router<'_>,
-    (id, cells): (RegionId, CellMask),
+    (entry, cells): (&Entry, CellMask),
     subtracted: &[&Selection],
     source: Option<PeerKey>,
 ) -> Candidates {
-    let (state, region) = (router.state, router.get_region(id));
+    let (state, id, region) = (router.state, entry.region, router.get_region(entry.region));
     let mut result = Candidates::default();
     for location in [(0, 0.0)]
         .into_iter()
@@ -59,6 +60,7 @@ pub fn collect_candidates(
         state,
         id,
         region,
+        entry,
         cells,
         subtracted,
         connection_rounds: get_connection_rounds(state, router.key, region),
@@ -229,8 +231,8 @@ impl Collector<'_> {
             }
             scan_count = scan_count.max(time_scale.scale_lookups(2 * SCAN_COUNT));
         }
-        let source = source.and_then(|source| state.index.get(source));
-        let needs_relays = source.is_none_or(|relay| !relay.shape.is_dense());
+        let source = source.and_then(|source| self.find_relay(source));
+        let needs_relays = source.is_none_or(|relay| self.select_covered(&relay).is_none());
         let offered = self.cells & relays.counts.select_positive();
         for (relays, is_stage) in [(&relays.stages, true), (&relays.workers, false)] {
             let may_connect = is_stage || self.connection_rounds < self.router.budget.rounds;
@@ -259,10 +261,17 @@ impl Collector<'_> {
         (entry.get_offered() & self.cells != 0).then(|| Member {
             key,
             entry: index,
-            is_dense: request.shape.is_dense(),
+            dense: entry.dense,
             cells: entry.get_offered(),
             held: entry.held,
         })
+    }
+
+    /// Returns the cells whose needed bytes `relay` has, if they are most of those that it offers.
+    fn select_covered(&self, relay: &Member) -> Option<CellMask> {
+        let offered = self.cells & relay.cells;
+        let covered = offered & self.entry.select_covered(relay.dense);
+        (2 * covered.count_ones() >= offered.count_ones()).then_some(covered)
     }
 
     /// Adds a relay that can be a source, or that has bytes which the others lack. One that
@@ -290,13 +299,15 @@ impl Collector<'_> {
         if !is_available && !has_new_cells || relay.key == router.key || self.is_detour(relay.key) {
             return;
         }
-        let is_dense = relay.is_dense && self.subtracted.is_empty();
+        let covered = (self.select_covered(relay)).filter(|_| self.subtracted.is_empty());
+        let is_dense = covered.is_some();
         let points = match is_dense {
             true => Points::MAX,
             false => self.measure_points(relay, level, has_quota),
         };
         if points != 0 {
-            let mut candidate = self.create_candidate(relay.key, Some(relay.entry), relay.cells);
+            let cells = covered.unwrap_or(relay.cells);
+            let mut candidate = self.create_candidate(relay.key, Some(relay.entry), cells);
             candidate.held &= relay.held;
             (candidate.points, candidate.is_dense) = (points, is_dense);
             if router.is_replacement && level > 0 {
@@ -400,8 +411,8 @@ impl Collector<'_> {
         }
         let workers = self.region.relays.workers.iter().take(SCAN_COUNT);
         let relayed = workers
-            .filter(|relay| relay.is_dense && relay.key != self.router.key)
-            .map(|relay| self.create_candidate(relay.key, Some(relay.entry), relay.cells))
+            .filter(|relay| relay.dense != 0 && relay.key != self.router.key)
+            .map(|it| self.create_candidate(it.key, Some(it.entry), it.cells & it.dense))
             .filter(|relay| !relay.is_suspect)
             .fold(0, |cells, relay| cells | relay.offered);
         for source in self.result.list.iter_mut().filter(|it| is_throttled(it)) {

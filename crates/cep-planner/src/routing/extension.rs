@@ -1,4 +1,4 @@
-//! Extends a route over the neighboring regions in which it has the same cost, and adds holders for
+//! Extends a route over the other regions of its source in which it has the same cost, and adds holders for
 //! the bytes that the sample may have missed.
 
 use cep_layout::Cell;
@@ -7,9 +7,10 @@ use super::route::{Draft, Leg, Route};
 use super::router::Router;
 use crate::assignments::{self, Piece, Pieces};
 use crate::cells::{self, CellMask, RegionId};
-use crate::index::EntryIndex;
+use crate::index::{Entry, EntryIndex};
+use crate::sample;
 
-/// The number of entries on each side in which a route that is too small looks for cells.
+/// The number of common regions on each side in which a route that is too small looks for cells.
 const MAX_EXTENSION_COUNT: usize = 32;
 /// The number of a region's relays among which it looks for nearer ones.
 const MAX_SCAN_COUNT: usize = 512;
@@ -18,11 +19,27 @@ const MAX_FALLBACK_COUNT: usize = 3;
 
 /// Extends `route` to the size of an assignment.
 pub fn create_draft(router: &Router<'_>, route: &Route) -> Draft {
-    let request = router.request;
-    let later = (route.entry + 1..request.entries.len() as EntryIndex).take(MAX_EXTENSION_COUNT);
-    let indexes = later.chain((0..route.entry).rev().take(MAX_EXTENSION_COUNT));
-    let entries = indexes.map(|index| (index, request.get_entry(index).get_needed()));
-    extend_route(router, route, entries)
+    let (request, source) = (router.request, route.legs[0].source);
+    let offered = match router.state.index.get(source) {
+        Some(relay) => Some(&relay.offered_regions),
+        None => router.version.storage.find_regions(source),
+    };
+    let (open, id) = (&request.open_regions, request.get_entry(route.entry).region);
+    let regions = offered.into_iter().flat_map(|offered| {
+        let later = open
+            .iter_common_above(offered, id)
+            .take(MAX_EXTENSION_COUNT);
+        later.chain(
+            open.iter_common_below(offered, id)
+                .take(MAX_EXTENSION_COUNT),
+        )
+    });
+    let entries = regions.filter_map(|id| request.find_entry(id));
+    extend_route(
+        router,
+        route,
+        entries.map(|(index, entry)| (index, entry.get_needed())),
+    )
 }
 
 /// Extends `route` over some cells of other `entries`.
@@ -53,6 +70,12 @@ pub fn extend_route(
                 cells &= select_similar_cells(router, leg, (id, cells), copy_count);
             }
         }
+        if cells != 0 && !(route.legs.iter()).all(|leg| router.state.index.is_stage(leg.source)) {
+            cells &= !router.select_united_cells(id, cells);
+        }
+        if cells != 0 && !route.legs[0].is_holder {
+            cells = select_covered_cells(router, route, index, cells);
+        }
         if cells != 0 && !router.time_scale.is_stretched() {
             cells &= !select_nearer_cells(router, route, id, cells);
         }
@@ -68,8 +91,14 @@ pub fn extend_route(
 
 fn create_piece(router: &Router<'_>, entry: EntryIndex, cells: CellMask, byte_share: f64) -> Piece {
     let (request, layout) = (router.request, &router.version.layout);
-    let region = request.get_entry(entry).region;
-    let selected_bytes = layout.count_selected_bytes(&request.selection, region, cells);
+    let &Entry {
+        region,
+        missing,
+        held,
+        ..
+    } = request.get_entry(entry);
+    let span = cells::fill_gaps(cells, missing | held);
+    let selected_bytes = layout.count_selected_bytes(&request.selection, region, span);
     let wire_bytes = selected_bytes as f64 * byte_share * request.shape.overhead_factor;
     Piece {
         entry,
@@ -77,6 +106,32 @@ fn create_piece(router: &Router<'_>, entry: EntryIndex, cells: CellMask, byte_sh
         cells,
         cell_bytes: wire_bytes as u64 / u64::from(cells.count_ones()) + 1,
     }
+}
+
+/// Returns those `cells` of the entry `index` of whose bytes the relays of `route` have about the same
+/// share as in its own. A selection can have another shape in each region.
+fn select_covered_cells(
+    router: &Router<'_>,
+    route: &Route,
+    index: EntryIndex,
+    cells: CellMask,
+) -> CellMask {
+    let (state, entry) = (router.state, router.request.get_entry(index));
+    let found = state.index[route.legs[0].source].find_entry(entry.region);
+    let covered = cells & entry.select_covered(found.map_or(0, |(_, relayed)| relayed.dense));
+    let relays = route.legs.iter().filter(|leg| !leg.is_holder);
+    let selections = relays
+        .clone()
+        .map(|leg| &*state.index[leg.source].selection);
+    let has_others = covered != cells
+        && sample::has_coverage(
+            &router.version.layout,
+            &state.sampler,
+            (&router.request.selection, selections),
+            (entry.region, cells & !covered),
+            relays.map(|leg| leg.share).sum(),
+        );
+    if has_others { cells } else { covered }
 }
 
 /// Returns those `cells` that the source of `leg` serves as it does the route's own, which have up
@@ -87,10 +142,7 @@ fn select_similar_cells(
     (id, cells): (RegionId, CellMask),
     copy_count: u32,
 ) -> CellMask {
-    let mut cells = cells & router.get_allowed_cells(leg.source, id);
-    if !router.state.index.is_stage(leg.source) {
-        cells &= !router.select_united_cells(id, cells);
-    }
+    let cells = cells & router.get_allowed_cells(leg.source, id);
     if let Some(relay) = router.state.index.get(leg.source) {
         return relay.find_entry(id).map_or(0, |(index, entry)| {
             let get_arrivals = |due_at| router.iter_arrivals((leg.source, index), cells, due_at);
@@ -140,7 +192,7 @@ fn select_nearer_cells(
     let workers = relays.workers.iter();
     for relay in workers.take(scan_count).chain(&relays.stages) {
         let is_offered = relay.cells & cells != 0 && is_nearer(relay.key);
-        if is_offered && (relay.is_dense || !is_known(relay.key)) {
+        if is_offered && (relay.dense & cells != 0 || !is_known(relay.key)) {
             nearer |= relay.cells;
         }
     }
@@ -164,7 +216,10 @@ fn add_fallbacks(router: &Router<'_>, draft: &mut Draft) {
     let get_cost =
         |key| state.network.get_uplink(key).price + f64::from(!router.history.is_connected(key));
     for &Piece { region, cells, .. } in &draft.pieces {
-        if relay.shape.is_dense() && router.version.layout.iter_runs(region, cells).all(is_whole) {
+        let dense = relay.find_entry(region).map_or(0, |(_, entry)| entry.dense);
+        // All cells of a dense request count as dense, including those at the ends of its runs.
+        let mut runs = router.version.layout.iter_runs(region, cells);
+        if cells & !dense == 0 && (!relay.shape.is_dense() || runs.all(is_whole)) {
             continue;
         }
         let replicas = router.version.get_replicas(region).iter();

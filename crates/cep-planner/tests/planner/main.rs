@@ -4,6 +4,7 @@ mod admission;
 mod caches;
 mod churn;
 mod cluster;
+mod large_requests;
 mod rates;
 mod routes;
 mod scarcity;

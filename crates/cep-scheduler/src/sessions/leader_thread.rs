@@ -40,6 +40,7 @@ struct SharedInbox {
 pub(super) struct LeaderHandle {
     shared: Arc<SharedInbox>,
     inspections: mpsc::Sender<Inspection>,
+    origin: Instant,
 }
 
 impl LeaderHandle {
@@ -47,7 +48,9 @@ impl LeaderHandle {
     pub(super) fn start(raft: RaftHandle, settings: PlannerSettings) -> io::Result<Self> {
         let (sender, inspections) = mpsc::channel(MAX_QUEUED_INSPECTIONS);
         let shared = Arc::new(SharedInbox::default());
+        let origin = Instant::now();
         let handle = Self {
+            origin,
             shared: shared.clone(),
             inspections: sender,
         };
@@ -63,7 +66,7 @@ impl LeaderHandle {
                     outbox: Outbox::start(&replica_runtime),
                     replica_runtime,
                     settings,
-                    origin: Instant::now(),
+                    origin,
                     leader: None,
                     is_serving: false,
                     routes: FxHashMap::default(),
@@ -75,6 +78,11 @@ impl LeaderHandle {
         Ok(handle)
     }
 
+    /// Returns the time on the leader's clock.
+    pub(super) fn read_clock(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
     /// Merges `input` into the mailbox of `session`.
     pub(super) fn send(&self, session: SessionId, input: Input<AttachRequest>) {
         self.shared.inbox.lock().push(session, input);
@@ -83,9 +91,9 @@ impl LeaderHandle {
 
     /// Asks for the attachment of the session `route`, to which the thread sends the reply.
     pub(super) fn attach(&self, route: Arc<SessionRoute>, attachment: Attachment) {
-        let (session, is_holder) = (route.id, matches!(attachment, Attachment::Holder { .. }));
+        let (session, kind) = (route.id, attachment.get_kind());
         let request = Box::new((route, attachment));
-        self.send(session, Input::Attach { request, is_holder });
+        self.send(session, Input::Attach { request, kind });
     }
 
     /// Calls `function` with the leader and its clock. Returns `None` unless this replica is serving.
@@ -130,12 +138,14 @@ impl LeaderThread {
         let mut applied_index = self.raft.watch_applied_index();
         let mut pending_inspections = Vec::<Inspection>::new();
         loop {
+            let started_at = self.origin.elapsed();
             let current = leadership.borrow_and_update().clone();
             self.follow_leadership(&current);
             self.shared.inbox.lock().take_batch(&mut self.batch);
-            let budget = StepBudget::new(self.batch.len());
+            let event_count = self.batch.len();
             self.handle_batch();
             let now = self.origin.elapsed();
+            let budget = StepBudget::new(event_count, started_at..now);
             for inspection in pending_inspections.drain(..) {
                 if let Some(leader) = self.get_serving_leader() {
                     inspection(leader, now);
@@ -145,9 +155,11 @@ impl LeaderThread {
             if !has_pending_work {
                 self.outbox.flush();
             }
-            let timeout = self
-                .get_serving_leader()
-                .map(|leader| leader.poll_timeout());
+            let busy_time = self.origin.elapsed() - started_at;
+            let timeout = self.get_serving_leader().map(|leader| {
+                leader.record_busy_time(busy_time);
+                leader.poll_timeout()
+            });
             let is_running = tokio::select! {
                 biased;
                 count = inspections.recv_many(&mut pending_inspections, MAX_QUEUED_INSPECTIONS) => count > 0,
@@ -219,7 +231,7 @@ impl LeaderThread {
             let Some(leader) = self.get_serving_leader() else {
                 return false;
             };
-            if !budget.take_step(leader.has_orphans()) {
+            if !budget.take_step(now, leader.has_orphans()) {
                 return true;
             }
             let has_pending_work = leader.run_step(now);
@@ -242,8 +254,11 @@ impl LeaderThread {
                 let (route, attachment) = *request;
                 let result = leader.ok_or_else(describe_not_serving).and_then(|leader| {
                     let caller = &route.client.identity.name;
-                    self.raft
-                        .read(|state| leader.handle_attach(now, state, session, caller, attachment))
+                    let result = (self.raft).read(|state| {
+                        leader.handle_attach(now, state, session, caller, attachment)
+                    });
+                    *route.download_slot.lock() = leader.open_download_slot(session);
+                    result
                 });
                 self.flush_outputs();
                 let id = route.key;

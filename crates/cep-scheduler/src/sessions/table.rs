@@ -4,8 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use cep_core::leader::{Input, SessionId};
+use cep_core::leader::{DownloadSlot, Input, SessionId};
+use cep_messages::dispatch::WorkerReport;
 use cep_messages::session::{CallError, MAX_SESSIONS_PER_CONNECTION, Report, SessionKey};
+use parking_lot::Mutex;
 
 use super::Sessions;
 use super::connection::Client;
@@ -15,6 +17,8 @@ pub(super) struct SessionRoute {
     pub id: SessionId,
     pub client: Arc<Client>,
     pub key: SessionKey,
+    /// Set when a request attaches, before the reply is sent.
+    pub download_slot: Mutex<Option<DownloadSlot>>,
     is_closed: AtomicBool,
 }
 
@@ -58,6 +62,7 @@ impl<'a> SessionTable<'a> {
                 id: SessionId(next_id.fetch_add(1, Ordering::Relaxed)),
                 client: client.clone(),
                 key,
+                download_slot: Mutex::new(None),
                 is_closed: AtomicBool::new(false),
             })
         };
@@ -66,9 +71,15 @@ impl<'a> SessionTable<'a> {
 
     /// Ignores a report without a session.
     pub fn forward_report(&self, key: SessionKey, report: Report) {
-        if let Some(route) = self.routes.get(&key) {
-            self.sessions.0.leader.send(route.id, Input::Report(report));
+        let (Some(route), leader) = (self.routes.get(&key), &self.sessions.0.leader) else {
+            return;
+        };
+        if let Report::Worker(WorkerReport::Download(download)) = &report
+            && let Some(slot) = &*route.download_slot.lock()
+        {
+            return slot.record_download(leader.read_clock(), download);
         }
+        leader.send(route.id, Input::Report(report));
     }
 
     pub fn expire_leases(&self) {

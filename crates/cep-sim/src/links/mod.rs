@@ -318,7 +318,7 @@ impl Simulation<'_> {
         }
         match message {
             Message::ToLeader(sent_term, peer, input) if term == Some(sent_term) => {
-                self.scheduler.push_input(peer, input);
+                self.scheduler.push_input(self.queue.now(), peer, input);
                 self.set_scheduler_timer();
             }
             Message::FromLeader(sent_term, peer, output)

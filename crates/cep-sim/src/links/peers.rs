@@ -203,7 +203,8 @@ impl Simulation<'_> {
         let host = &self.hosts[host];
         if host.silent_until > self.queue.now() && self.scheduler.get_term().is_some() {
             for &peer in host.stages.values().chain(&host.process) {
-                self.scheduler.push_input(peer, SessionInput::LeaseExpiry);
+                self.scheduler
+                    .push_input(self.queue.now(), peer, SessionInput::LeaseExpiry);
             }
             self.set_scheduler_timer();
         }

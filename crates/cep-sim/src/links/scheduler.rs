@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cep_core::leader::{
-    self, Attachment, Inbox, Input, Leader, PlannerSettings, SessionId, StepBudget,
+    self, Attachment, DownloadSlot, Inbox, Input, Leader, PeerKind, PlannerSettings, SessionId,
+    StepBudget,
 };
 use cep_core::state::ClusterState;
 use cep_layout::{Location, PeerId, RequestId};
@@ -13,6 +14,7 @@ use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{CallError, InstanceId, Notice, Registration, Reply, Report};
 use cep_messages::share::DEFAULT_WEIGHT;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::workload::OWNER;
@@ -90,6 +92,9 @@ pub struct Scheduler {
     /// Absent during an election.
     leader: Option<Leader>,
     inbox: Inbox<AttachRequest>,
+    download_slots: FxHashMap<usize, DownloadSlot>,
+    /// The charged CPU time that the leader has not been told of.
+    busy_time: Duration,
     /// The rest of the last batch's steps.
     budget: Option<StepBudget>,
     has_work: bool,
@@ -114,6 +119,8 @@ impl Scheduler {
             term: 0,
             leader: None,
             inbox: Inbox::default(),
+            download_slots: FxHashMap::default(),
+            busy_time: Duration::ZERO,
             budget: None,
             has_work: false,
             busy_until: Duration::ZERO,
@@ -141,13 +148,23 @@ impl Scheduler {
     pub fn kill_leader(&mut self) {
         (self.leader, self.budget) = (None, None);
         self.inbox = Inbox::default();
+        self.download_slots.clear();
     }
 
     /// Queues a message for the current leader.
-    pub fn push_input(&mut self, session: usize, input: SessionInput) {
+    pub fn push_input(&mut self, now: Duration, session: usize, input: SessionInput) {
+        if let SessionInput::Report(Report::Worker(WorkerReport::Download(download))) = &input
+            && let Some(slot) = self.download_slots.get(&session)
+        {
+            return slot.record_download(now, download);
+        }
         let input = match input {
             SessionInput::Register(request) => Input::Attach {
-                is_holder: matches!(request.0, Registration::Holder(_)),
+                kind: match &request.0 {
+                    Registration::Holder(_) => PeerKind::Holder,
+                    Registration::Worker(it) if it.is_delegated => PeerKind::DelegatedTask,
+                    _ => PeerKind::Receiver,
+                },
                 request,
             },
             SessionInput::Report(report) => Input::Report(report),
@@ -192,15 +209,19 @@ impl Scheduler {
         self.busy_until = self.busy_until.max(now) + MIN_STEP_TIME;
         let mut batch = Vec::new();
         self.inbox.take_urgent(&mut batch);
-        let mut budget = self.budget.take().unwrap_or_else(|| {
+        let (budget, started_at) = (self.budget.take(), self.busy_until);
+        if budget.is_none() {
             self.inbox.take_batch(&mut batch);
             self.measure_call("synchronize", |state, now| leader.synchronize(now, state));
-            StepBudget::new(batch.len())
-        });
+        }
+        let event_count = batch.len();
         for (session, input) in batch {
             self.handle_input(&mut leader, session, input);
         }
-        if budget.take_step(leader.has_orphans()) {
+        let now = self.busy_until;
+        let mut budget = budget.unwrap_or_else(|| StepBudget::new(event_count, started_at..now));
+        leader.record_busy_time(std::mem::take(&mut self.busy_time));
+        if budget.take_step(now, leader.has_orphans()) {
             self.has_work = self.measure_call("run_step", |_, now| leader.run_step(now));
             self.budget = self.has_work.then_some(budget);
             self.collect_outputs(&mut leader);
@@ -246,6 +267,8 @@ impl Scheduler {
                 leader.handle_attach(now, state, session_id, OWNER, attachment)
             })
         });
+        let slot = leader.open_download_slot(session_id);
+        self.download_slots.extend(slot.map(|slot| (session, slot)));
         self.collect_outputs(leader);
         let output = match reply {
             Ok(Reply::Acknowledged { peer }) => SessionOutput::Attached(peer),
@@ -315,6 +338,7 @@ impl Scheduler {
         let cpu_time = (self.options.read_cpu_time)().saturating_sub(start);
         if self.options.charges_cpu_time {
             self.busy_until += cpu_time;
+            self.busy_time += cpu_time;
         }
         let milliseconds = cpu_time.as_secs_f64() * 1e3;
         let times = self.usage.planner_calls.entry(name).or_default();

@@ -103,15 +103,18 @@ impl<'a> Fleet<'a> {
                 holdings[node.0 as usize].push(Holdings::new(version, segments));
             }
         }
-        let tasks = site.receivers.par_iter().map(|request| {
-            let manifest = &site.jobs[request.job].version.manifest;
-            let cells = manifest.get_selected_cells(&request.selection);
-            Task::new(
-                cells,
-                request.get_extent().byte_count(),
-                arguments.task_rate,
-            )
-        });
+        let links = Links::new(arguments);
+        let tasks = site
+            .receivers
+            .par_iter()
+            .enumerate()
+            .map(|(index, request)| {
+                let manifest = &site.jobs[request.job].version.manifest;
+                let cells = manifest.get_selected_cells(&request.selection);
+                let task_count = site.find_delegated(index).len().max(1) as u64;
+                let rate = (task_count * arguments.task_rate).min(links.host_bytes_per_s as u64);
+                Task::new(cells, request.get_extent().byte_count(), rate)
+            });
         let mut processes =
             vec![Process::default(); arguments.holders + site.iter_requests().count()];
         for holder in &mut processes[..arguments.holders] {
@@ -122,10 +125,10 @@ impl<'a> Fleet<'a> {
             site,
             versions,
             holdings,
-            links: Links::new(arguments.holders + arguments.hosts),
             queues: vec![FairQueue::new(); arguments.holders],
             processes,
             tasks: tasks.collect(),
+            links,
             timers: BinaryHeap::new(),
             actions: VecDeque::new(),
             incomplete_count: site.receivers.len(),
@@ -533,7 +536,7 @@ impl<'a> Fleet<'a> {
             Timer::Load => {
                 for peer in (0..self.arguments.holders).filter(|&it| self.processes[it].is_attached)
                 {
-                    let load = HolderReport::UploadLoad(self.links.uplinks[peer].get_load(now));
+                    let load = HolderReport::UploadLoad(self.links.get_load(now, peer));
                     (self.actions).push_back(Action::Report(peer, Report::Holder(load)));
                 }
                 self.timers.push(Reverse((now + LOAD_INTERVAL, timer)));

@@ -9,7 +9,10 @@ use std::time::Duration;
 use cep_layout::Location;
 use cep_messages::dispatch::UploadLoad;
 
-pub const MACHINE_BYTES_PER_S: f64 = 12.5e9;
+use super::Arguments;
+
+/// The rates of a holder and of a host, and the same with `--short`.
+const BYTES_PER_S: [[f64; 2]; 2] = [[12.5e9, 12.5e9], [5e8, 2e8]];
 const RACK_MACHINE_COUNT: usize = 40;
 const OVERSUBSCRIPTION: f64 = 2.0;
 /// Nothing connects to these loopback addresses.
@@ -29,15 +32,6 @@ impl Link {
         self.busy_time += duration;
         self.idle_at = self.idle_at.max(now) + duration;
         self.idle_at
-    }
-
-    /// Returns the counters of a link of a machine.
-    pub fn get_load(&self, now: Duration) -> UploadLoad {
-        let busy_time = self.busy_time - self.idle_at.saturating_sub(now);
-        UploadLoad {
-            sent_bytes: (busy_time.as_secs_f64() * MACHINE_BYTES_PER_S) as u64,
-            busy_ms: busy_time.as_millis() as u64,
-        }
     }
 }
 
@@ -83,14 +77,43 @@ pub struct Links {
     pub downlinks: Vec<Link>,
     /// The uplink and the downlink of each rack.
     racks: Vec<[Link; 2]>,
+    holder_count: usize,
+    holder_bytes_per_s: f64,
+    pub host_bytes_per_s: f64,
 }
 
 impl Links {
-    pub fn new(machine_count: usize) -> Self {
+    pub fn new(arguments: &Arguments) -> Self {
+        let machine_count = arguments.holders + arguments.hosts;
+        let [holder_bytes_per_s, host_bytes_per_s] = BYTES_PER_S[usize::from(arguments.short)];
+        let rack_count = match arguments.short {
+            true => 1,
+            false => machine_count.div_ceil(RACK_MACHINE_COUNT),
+        };
         Self {
+            holder_count: arguments.holders,
+            holder_bytes_per_s,
+            host_bytes_per_s,
             uplinks: vec![Link::default(); machine_count],
             downlinks: vec![Link::default(); machine_count],
-            racks: vec![Default::default(); machine_count.div_ceil(RACK_MACHINE_COUNT)],
+            racks: vec![Default::default(); rack_count],
+        }
+    }
+
+    fn get_rate(&self, machine: usize) -> f64 {
+        match machine < self.holder_count {
+            true => self.holder_bytes_per_s,
+            false => self.host_bytes_per_s,
+        }
+    }
+
+    /// Returns the counters of the uplink of `machine`.
+    pub fn get_load(&self, now: Duration, machine: usize) -> UploadLoad {
+        let link = &self.uplinks[machine];
+        let busy_time = link.busy_time - link.idle_at.saturating_sub(now);
+        UploadLoad {
+            sent_bytes: (busy_time.as_secs_f64() * self.get_rate(machine)) as u64,
+            busy_ms: busy_time.as_millis() as u64,
         }
     }
 
@@ -109,8 +132,8 @@ impl Links {
         if source == receiver {
             return now;
         }
-        let duration_s = byte_count / MACHINE_BYTES_PER_S;
-        let mut end = (self.uplinks[source].reserve(now, duration_s))
+        let [upload_s, duration_s] = [source, receiver].map(|it| byte_count / self.get_rate(it));
+        let mut end = (self.uplinks[source].reserve(now, upload_s))
             .max(self.downlinks[receiver].reserve(now, duration_s));
         let racks = [source, receiver].map(|machine| machine % self.racks.len());
         if racks[0] != racks[1] {

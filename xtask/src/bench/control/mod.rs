@@ -32,9 +32,13 @@ pub struct Arguments {
     /// The bytes per second that one task can receive.
     #[arg(long, default_value = "2GB", value_parser = cep_layout::parse_size)]
     task_rate: u64,
-    /// Give each host an agent, which merges the tasks that overlap.
+    /// Give each host an agent, which has one receiver for the tasks of each job.
     #[arg(long)]
     agents: bool,
+    /// Run one `mixed` job of about 10 s, as `bench/fleet` does: with tasks of up to 32 MB, hosts at
+    /// 200 MB/s and holders at 500 MB/s, without racks.
+    #[arg(long, conflicts_with = "jobs")]
+    short: bool,
     #[arg(long, default_value_t = 1)]
     seed: usize,
     /// Kill 1% of the hosts and 2% of the holders at this time. The holders restart after 10 s.

@@ -17,6 +17,7 @@ struct Model<'a> {
     /// The number of earlier processes of each peer, since a session's index is never reused.
     generations: Vec<usize>,
     election_at: Duration,
+    now: Duration,
 }
 
 pub fn run_model(arguments: &Arguments, site: &Site) -> Result<()> {
@@ -27,6 +28,7 @@ pub fn run_model(arguments: &Arguments, site: &Site) -> Result<()> {
         fleet,
         scheduler: Scheduler::with_log(site.log.clone(), arguments.planner.build_options(true)?),
         election_at: Duration::MAX,
+        now: Duration::ZERO,
     };
     model.scheduler.elect_leader(Duration::ZERO);
     (0..arguments.holders).for_each(|holder| model.register_peer(holder));
@@ -68,7 +70,8 @@ impl Model<'_> {
 
     fn send_input(&mut self, peer: PeerIndex, input: SessionInput) {
         if self.scheduler.get_term().is_some() {
-            self.scheduler.push_input(self.get_session(peer), input);
+            self.scheduler
+                .push_input(self.now, self.get_session(peer), input);
         }
     }
 
@@ -80,6 +83,7 @@ impl Model<'_> {
 
     /// Handles the next event, and returns its time.
     fn run_event(&mut self, now: Duration) -> Duration {
+        self.now = now;
         while let Some(action) = self.fleet.poll_action() {
             self.run_action(now, action);
         }

@@ -63,7 +63,7 @@ fn create_clients(
     };
     let users = (0..USER_COUNT.min(site.jobs.len())).map(issue_credential);
     let (users, node) = (users.collect::<Result<Vec<_>>>()?, load_credential("node")?);
-    let links = Links::new(arguments.holders + arguments.hosts);
+    let links = Links::new(arguments);
     let connect = |(endpoint, config): &(Endpoint, Config), machine| {
         SchedulerClient::with_endpoint(config, endpoint.clone())
             .with_location(links.get_location(machine))

@@ -38,6 +38,16 @@ for rank in range(1, job_count):
 json.dump(jobs, sys.stdout)
 ";
 
+/// Prints the one job of `--short`. A host has about 2 GB.
+const SHORT_GENERATOR: &str = "
+import dataclasses, json, sys, generate
+task_count, holder_count, _, seed = map(int, sys.argv[1:])
+generate.SCALES['short'] = dataclasses.replace(
+    generate.SCALES['site-100'], worker_count=task_count, holder_count=holder_count, field_count=25 * holder_count)
+workload = generate.build_workload('mixed', 'short', seed)
+json.dump([vars(workload) | {'holders': [*map(vars, workload.holders)], 'workers': [*map(vars, workload.workers)], 'hosts': []}], sys.stdout)
+";
+
 pub struct Job {
     pub version: SealedVersion,
     /// The part of each holder of the version.
@@ -75,7 +85,8 @@ pub fn generate_site(arguments: &Arguments) -> Result<Site> {
         arguments.jobs,
         arguments.seed,
     ];
-    let workloads: Vec<Workload> = run_generator(GENERATOR, &counts.map(|it| it.to_string()))?;
+    let generator = [GENERATOR, SHORT_GENERATOR][usize::from(arguments.short)];
+    let workloads: Vec<Workload> = run_generator(generator, &counts.map(|it| it.to_string()))?;
     let mut rng = StdRng::seed_from_u64(arguments.seed as u64);
     let mut site = Site {
         log: Log::default(),
@@ -123,7 +134,6 @@ pub fn generate_site(arguments: &Arguments) -> Result<Site> {
         for tasks in std::mem::take(&mut site.receivers).chunks(arguments.tasks_per_host) {
             delegate_tasks(&mut site, tasks)?;
         }
-        site.delegated.sort_by_key(|&(receiver, _)| receiver);
     }
     Ok(site)
 }
@@ -135,30 +145,27 @@ fn create_selection(extent: Extent) -> Result<Arc<Selection>> {
     )])?))
 }
 
-/// Adds the `tasks` of one host to `site`. Each joins the first receiver that overlaps it.
+/// Adds the `tasks` of one host to `site`. Those of one job share a receiver, as in `cep agent`.
 fn delegate_tasks(site: &mut Site, tasks: &[Request]) -> Result<()> {
-    let first = site.receivers.len();
-    for task in tasks {
-        let extent = task.get_extent();
-        let merged = (first..site.receivers.len()).find_map(|index| {
-            let receiver = Some(&site.receivers[index]).filter(|it| it.job == task.job)?;
-            let overlaps = receiver.get_extent().count_overlap(extent, extent.bounds()) > 0;
-            Some((
-                index,
-                overlaps
-                    .then(|| receiver.get_extent().union(extent))?
-                    .ok()?,
-            ))
-        });
-        let index = merged
-            .as_ref()
-            .map_or(site.receivers.len(), |merged| merged.0);
-        match merged {
-            Some((_, union)) => site.receivers[index].selection = create_selection(union)?,
-            None => site.receivers.push(task.clone()),
-        }
-        site.delegated.push((index, task.clone()));
+    for tasks in tasks.chunk_by(|left, right| left.job == right.job) {
+        add_receiver(site, tasks)?;
     }
+    Ok(())
+}
+
+/// Adds a receiver for `tasks`. If their union is too irregular, it adds one for each half of them.
+fn add_receiver(site: &mut Site, tasks: &[Request]) -> Result<()> {
+    let extents = tasks.iter().map(|task| task.get_extent().clone());
+    let Ok(union) = Extent::from_extents(extents.collect()) else {
+        let (first, second) = tasks.split_at(tasks.len() / 2);
+        return add_receiver(site, first).and_then(|()| add_receiver(site, second));
+    };
+    let index = site.receivers.len();
+    site.receivers.push(Request {
+        selection: create_selection(union)?,
+        ..tasks[0].clone()
+    });
+    (site.delegated).extend(tasks.iter().map(|task| (index, task.clone())));
     Ok(())
 }
 

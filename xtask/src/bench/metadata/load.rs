@@ -242,7 +242,7 @@ impl Load<'_> {
 
     fn send_input(&mut self, host: HostIndex, input: SessionInput) {
         if let Some((session, _)) = self.hosts[host].session.zip(self.scheduler.get_term()) {
-            self.scheduler.push_input(session, input);
+            self.scheduler.push_input(self.queue.now(), session, input);
         }
     }
 

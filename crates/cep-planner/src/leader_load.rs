@@ -1,0 +1,105 @@
+//! Adapts the planner's effort to the CPU time that it has.
+//!
+//! The number of requests does not predict that time: one that unites the tasks of a host costs as
+//! much as a hundred. A busy leader first shrinks its searches, which costs little. Only then does it
+//! lengthen the rounds. See `journal/planner-effort.md`.
+
+/// The share of its time for which the leader's thread should be busy.
+const TARGET_UTILIZATION: f64 = 0.5;
+/// The utilization from which rounds grow if the searches have their least size.
+const MAX_UTILIZATION: f64 = 0.8;
+const MAX_SEARCH_DIVISOR: f64 = 16.0;
+/// The least time over which the utilization is measured.
+const MIN_WINDOW_S: f64 = 0.1;
+/// The time in which a thread with half of the target utilization doubles its searches.
+const RECOVERY_S: f64 = 1.0;
+/// The dispatcher's standing queue from which the leader is overloaded, the factor by which a tick
+/// then lengthens the rounds, and the limit of the product.
+const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.2;
+const OVERLOAD_GROWTH: f64 = 1.1;
+const MAX_OVERLOAD_FACTOR: f64 = 6.0;
+
+#[derive(Debug)]
+pub struct LeaderLoad {
+    /// The factor by which searches are smaller.
+    pub search_divisor: f64,
+    /// The factor by which rounds are longer.
+    pub overload_factor: f64,
+    utilization: f64,
+    /// The start of the current measurement, and the busy time since.
+    window_start: Option<f64>,
+    busy_s: f64,
+    /// The shortest time that a receiver has waited for the dispatcher since the last update.
+    min_queue_delay_s: Option<f64>,
+}
+
+impl Default for LeaderLoad {
+    fn default() -> Self {
+        Self {
+            search_divisor: 1.0,
+            overload_factor: 1.0,
+            utilization: 0.0,
+            window_start: None,
+            busy_s: 0.0,
+            min_queue_delay_s: None,
+        }
+    }
+}
+
+impl LeaderLoad {
+    pub fn record_busy_time(&mut self, duration_s: f64) {
+        self.busy_s += duration_s;
+    }
+
+    pub fn record_queue_delay(&mut self, delay_s: f64) {
+        self.min_queue_delay_s = Some(delay_s.min(self.min_queue_delay_s.unwrap_or(delay_s)));
+    }
+
+    /// Updates both factors, once per tick.
+    pub fn update_factors(&mut self, now: f64, round_s: f64) {
+        let elapsed_s = now - *self.window_start.get_or_insert(now);
+        if elapsed_s >= MIN_WINDOW_S {
+            self.window_start = Some(now);
+            self.utilization = (std::mem::take(&mut self.busy_s) / elapsed_s).min(1.0);
+            let factor = match self.utilization / TARGET_UTILIZATION {
+                ratio @ 1.0.. => ratio.powf((elapsed_s / MIN_WINDOW_S).min(2.0)),
+                ratio => ratio.max(0.5).powf(elapsed_s / RECOVERY_S),
+            };
+            self.search_divisor = (self.search_divisor * factor).clamp(1.0, MAX_SEARCH_DIVISOR);
+        }
+        // Longer rounds have fewer assignments, so an overloaded leader loses precision and not
+        // throughput.
+        let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / round_s;
+        let is_overloaded = delay_rounds > MAX_QUEUE_DELAY_ROUNDS
+            || self.search_divisor >= MAX_SEARCH_DIVISOR && self.utilization > MAX_UTILIZATION;
+        let growth = OVERLOAD_GROWTH.powf(if is_overloaded { 1.0 } else { -0.75 });
+        self.overload_factor = (self.overload_factor * growth).clamp(1.0, MAX_OVERLOAD_FACTOR);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn searches_shrink_before_rounds_grow_and_both_recover() {
+        let (mut load, mut now) = (LeaderLoad::default(), 0.0);
+        load.update_factors(now, 1.0);
+        let mut run_ticks = |tick_count, utilization: f64| {
+            for _ in 0..tick_count {
+                now += 0.125;
+                load.record_busy_time(0.125 * utilization);
+                load.update_factors(now, 1.0);
+            }
+            (load.search_divisor.round(), load.overload_factor.round())
+        };
+        assert_eq!(run_ticks(100, 0.45), (1.0, 1.0));
+        assert_eq!(run_ticks(3, 1.0), (13.0, 1.0));
+        assert_eq!(run_ticks(100, 0.7), (MAX_SEARCH_DIVISOR, 1.0));
+        assert_eq!(
+            run_ticks(20, 1.0),
+            (MAX_SEARCH_DIVISOR, MAX_OVERLOAD_FACTOR)
+        );
+        assert_eq!(run_ticks(32, 0.1), (1.0, 1.0));
+    }
+}
