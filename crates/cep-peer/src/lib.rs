@@ -36,7 +36,7 @@ pub use transfer::{
 /// The parts with which a node, an agent or `cep get` pulls. Not a stable API.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::agent::protocol as agent_protocol;
+    pub use crate::agent::{buffer as agent_buffer, protocol as agent_protocol};
     pub use crate::client::create_direct_fetch;
     pub use crate::pool::{FetchCounts, Lane, Pool, Refusal, Replicas, Response};
     pub use crate::pull::Receiver;

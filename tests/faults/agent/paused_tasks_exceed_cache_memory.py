@@ -1,4 +1,4 @@
-"""A paused task must keep one frame in its agent's memory, and not the slabs that the frame comes from.
+"""A paused task must keep only its buffer in its agent's memory, and not the slabs that its blocks come from.
 
 Trigger: 16 downloads of disjoint ranges are paused. After each, another download passes through the cache of 32 MiB.
 Expected: the agent grows by less than 4 MiB per paused task, and all downloads complete through it once they continue.
@@ -27,7 +27,7 @@ def start_task(index, *options):
 
 def measure_memory():
     status = Path(f"/proc/{cluster.processes['agent'].pid}/status").read_text()
-    return int(re.search(r"RssAnon:\s*(\d+)", status)[1]) << 10
+    return sum(map(int, re.findall(r"Rss(?:Anon|Shmem):\s*(\d+)", status))) << 10
 
 
 def has_block_thread(run):

@@ -34,8 +34,29 @@ pub(crate) use sender::send_blocks;
 /// The backlogs of all tasks together get this fraction of the cache. Pulls in flight may add as much.
 const BACKLOG_DIVISOR: u64 = 3;
 const MIN_SHARE_BYTES: u64 = 1 << 20;
-/// A backlog of this size is sent at once.
-const FULL_FRAME_BYTES: u64 = 256 << 10;
+
+/// How a backlog is collected before it is sent. A task's CPU time depends on the number of its wake-ups,
+/// writes and syncs, and blocks that arrive apart are often adjacent.
+struct BatchPolicy {
+    /// A backlog of this size is sent at once, and so is one that has all that the task can take.
+    max_bytes: u64,
+    /// A smaller one waits for this share of the subscription's age, up to the limit.
+    delay_divisor: u32,
+    max_delay: Duration,
+}
+
+const DOWNLOAD_POLICY: BatchPolicy = BatchPolicy {
+    max_bytes: 4 << 20,
+    delay_divisor: 8,
+    max_delay: Duration::from_secs(1),
+};
+const STREAM_POLICY: BatchPolicy = BatchPolicy {
+    max_bytes: 256 << 10,
+    delay_divisor: 64,
+    max_delay: Duration::from_millis(200),
+};
+/// A stream with a smaller window would wait for each batch, since nothing more is pulled until it is sent.
+const MIN_BATCHED_WINDOW_BYTES: u64 = 1 << 20;
 
 /// The subscriptions by their tokens.
 #[derive(Default)]
@@ -69,9 +90,8 @@ pub(crate) struct Subscription {
     pub started_at: Instant,
     waited: Duration,
     state: Mutex<State>,
-    /// Notified when there may be something to send, and when that should not wait for more.
-    has_blocks: Notify,
-    is_urgent: Notify,
+    /// Notified when the backlog becomes due earlier, or is due and has more than one frame.
+    due_changed: Notify,
     /// Closes its connections. The task then subscribes again, or goes on by itself.
     pub end: CancellationToken,
 }
@@ -80,6 +100,10 @@ pub(crate) struct Subscription {
 struct State {
     queue: Queue,
     stream: Option<StreamDemand>,
+    /// When the backlog is to be sent. It stays due until nothing more can be sent.
+    due_at: Option<Instant>,
+    /// The backlog that makes it due at once.
+    batch_bytes: u64,
     /// Set when the backlog reaches the share, until it has fallen to half of that.
     is_saturated: bool,
     group: Weak<Group>,
@@ -158,10 +182,7 @@ impl Observer for Subscription {
             .add_block(&self.positions, block, 2 * self.get_share())
         {
             self.update_saturation(&mut state);
-            self.has_blocks.notify_one();
-            if state.queue.backlog_bytes >= FULL_FRAME_BYTES {
-                self.is_urgent.notify_one();
-            }
+            self.schedule_batch(&mut state);
         }
     }
 }
@@ -186,8 +207,7 @@ impl Subscription {
             started_at: Instant::now(),
             waited: request.waited,
             state: Mutex::new(state),
-            has_blocks: Notify::new(),
-            is_urgent: Notify::new(),
+            due_changed: Notify::new(),
             end: CancellationToken::new(),
         }
     }
@@ -265,12 +285,39 @@ impl Subscription {
             .iter_mut()
             .for_each(|stream| stream.admitted.clone_from(&admitted));
         self.wake_group(&state);
-        self.has_blocks.notify_one();
-        self.is_urgent.notify_one();
+        self.set_due(&mut state, Instant::now());
     }
 
-    /// Takes the leaves of the next frame, and returns whether more can be sent.
-    fn take_batch(&self, leaf_limit: u64) -> (Batch, bool) {
+    /// Decides when the backlog, which has grown, is due.
+    fn schedule_batch(&self, state: &mut State) {
+        let now = Instant::now();
+        if state.due_at.is_none() {
+            let policy = match &state.stream {
+                None => DOWNLOAD_POLICY,
+                Some(stream) if stream.task_window_bytes >= MIN_BATCHED_WINDOW_BYTES => {
+                    STREAM_POLICY
+                }
+                Some(_) => return self.set_due(state, now),
+            };
+            let max_bytes = policy.max_bytes.min(self.get_share() / 2);
+            state.batch_bytes = state.queue.count_admitted_bytes(&self.positions, max_bytes);
+            let delay = (now - self.started_at) / policy.delay_divisor;
+            self.set_due(state, now + delay.min(policy.max_delay));
+        }
+        if state.queue.backlog_bytes >= state.batch_bytes {
+            self.set_due(state, now);
+        }
+    }
+
+    fn set_due(&self, state: &mut State, time: Instant) {
+        if state.due_at.is_none_or(|due_at| time < due_at) {
+            state.due_at = Some(time);
+            self.due_changed.notify_one();
+        }
+    }
+
+    /// Takes the leaves of the next frame.
+    fn take_batch(&self, leaf_limit: u64) -> Batch {
         let mut state = self.state.lock();
         let backlog_bytes = state.queue.backlog_bytes;
         let batch = state.queue.take_batch(&self.positions, leaf_limit);
@@ -281,11 +328,11 @@ impl Subscription {
         {
             self.wake_group(&state);
         }
-        let has_more = state.queue.has_admitted();
-        if has_more {
-            self.has_blocks.notify_one();
+        match state.queue.has_admitted() {
+            true => self.due_changed.notify_one(),
+            false => state.due_at = None,
         }
-        (batch, has_more)
+        batch
     }
 
     /// Queues the copy in memory of `block`, which is in a file. If that fails, `block` has left the
@@ -295,6 +342,7 @@ impl Subscription {
         run_blocking(move || {
             if let Some(copy) = subscription.host.cache.load_block(&block) {
                 subscription.handle_insertion(&copy, None);
+                subscription.set_due(&mut subscription.state.lock(), Instant::now());
             }
         })
         .await;

@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 
 use cep_core::worker::{PositionSet, Positions, clip_positions};
 use cep_layout::{LEAF_BYTES, RangeSet, SegmentId};
+use cep_proof::get_leaf_bytes;
 use cep_store::cache::CachedBlock;
 
 use crate::cache::{Block, SlabPin};
@@ -90,6 +91,21 @@ impl Queue {
         let admitted = RangeSet::from(0..u64::MAX).subtract(&self.deferred);
         let find = |range: Range<u64>| self.entries.range((range.start, 0)..(range.end, 0)).next();
         admitted.iter().find_map(find).map(|(&key, _)| key)
+    }
+
+    /// Returns the selected bytes that are missing within the window, or `limit_bytes` if that is less.
+    pub fn count_admitted_bytes(&self, positions: &Positions, limit_bytes: u64) -> u64 {
+        let admitted = RangeSet::from(0..u64::MAX).subtract(&self.deferred);
+        let missing = (admitted.iter()).flat_map(|range| clip_positions(&self.missing, range));
+        let mut byte_count = 0;
+        for (segment, range) in missing.flat_map(|range| positions.split(range)) {
+            let bytes = get_leaf_bytes(segment.to_leaves(&range));
+            byte_count += (positions.layout()).count_selected_bytes(segment.record.id, bytes);
+            if byte_count >= limit_bytes {
+                return limit_bytes;
+            }
+        }
+        byte_count
     }
 
     pub fn has_admitted(&self) -> bool {

@@ -1,38 +1,30 @@
-//! Writes the blocks of a subscription to one of its task's sockets.
+//! Copies the blocks of a subscription to the shared buffer of one thread of its task.
 //!
 //! A task so gets only the bytes that it may read, and cannot change those of the cache. One that does
-//! not read holds up this connection alone, and keeps one frame in memory.
+//! not read holds up this connection alone, and keeps only that buffer in memory.
 
-use std::io::IoSlice;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
 use cep_layout::{LEAF_BYTES, RangeSet, RequestLayout};
-use cep_peer::internal::agent_protocol::BlockHeader;
-use cep_proof::{BlockHashes, Tree, TreeSource};
+use cep_peer::internal::agent_buffer::{SLOT_BYTES, SLOT_COUNT, SendBuffer};
+use cep_peer::internal::agent_protocol::{BlockFrame, BlockHeader};
+use cep_proof::{BlockHashes, Tree};
 use cep_store::cache::BlockList;
 use cep_transport::{Error, encode_frame};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::Subscription;
 use super::queue::{Batch, Piece};
-use super::{FULL_FRAME_BYTES, Subscription};
 use crate::Host;
 
-/// The limit of the data of one frame. The task's copy of it stays in its core's cache.
-const MAX_FRAME_BYTES: u64 = 1 << 20;
-/// The kernel doubles this, and limits it to `net.core.wmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 1 << 20;
-/// Smaller pieces are joined, which saves the task writes and journal records.
-const MIN_SHARED_LEAF_COUNT: u64 = (128 << 10) / LEAF_BYTES;
-/// After a frame that is not full, the next collects blocks for this share of the subscription's age, up
-/// to the limit. On a slow link, a task's CPU time is proportional to its wake-ups.
-const DELAY_DIVISOR: u32 = 64;
-const MAX_DELAY: Duration = Duration::from_millis(200);
-/// How long a blocked write may refer to the memory of the cache.
-const SHARED_WRITE_TIMEOUT: Duration = Duration::from_millis(100);
+/// A task's frames have this share of its request, within the bounds. Each page of its buffer costs an
+/// allocation and two page faults, and each frame a wake-up.
+const FRAME_DIVISOR: u64 = 64;
+const MIN_FRAME_BYTES: u64 = 256 << 10;
+/// Smaller pieces are joined even across a gap, which saves the task journal records.
+const MIN_SEPARATE_LEAF_COUNT: u64 = (32 << 10) / LEAF_BYTES;
 /// A task with a download limit gets this many frames per second.
 const LIMITED_FRAME_RATE: u64 = 10;
 
@@ -43,7 +35,6 @@ pub(crate) async fn send_blocks(
     mut socket: UnixStream,
 ) -> Result<(), Error> {
     let subscription = host.subscriptions.find(token).ok_or(Error::Closed)?;
-    let _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, SOCKET_BUFFER_BYTES);
     let send = subscription.send_frames(&mut socket);
     let result = subscription.end.run_until_cancelled(send).await;
     // A frame may be lost, and only the task knows what it has.
@@ -56,95 +47,109 @@ impl Subscription {
         let limited_bytes = self
             .download_limit
             .map_or(u64::MAX, |rate| rate / LIMITED_FRAME_RATE);
-        let leaf_limit = MAX_FRAME_BYTES
+        let leaf_limit = (self.layout.requested_bytes() / FRAME_DIVISOR)
+            .next_power_of_two()
+            .clamp(MIN_FRAME_BYTES, SLOT_BYTES as u64)
             .min(limited_bytes)
             .max(1)
             .div_ceil(LEAF_BYTES);
-        // A small window cannot fill a frame, and nothing more is pulled until its bytes are sent.
-        let max_delay = match &self.state.lock().stream {
-            Some(stream) if stream.task_window_bytes < MAX_FRAME_BYTES => Duration::ZERO,
-            _ => MAX_DELAY,
-        };
+        let mut buffer = SendBuffer::create(&*socket)?;
+        let mut free_slots = Vec::from_iter((0..SLOT_COUNT).rev());
         loop {
-            let (Batch { pieces, unloaded }, mut has_more) = self.take_batch(leaf_limit);
-            if let Some(block) = unloaded {
-                self.load_block(block).await;
-                has_more = true;
+            if free_slots.is_empty() {
+                let mut released = [0; SLOT_COUNT as usize];
+                let count = socket.read(&mut released).await?;
+                free_slots.extend(&released[..count]);
             }
-            if pieces.is_empty() {
-                if !has_more {
-                    self.has_blocks.notified().await;
-                }
-                continue;
-            }
-            let parts = build_frame(self.positions.layout(), pieces);
-            let byte_count = parts.iter().map(|part| part.len() as u64).sum();
-            let pause = self.limiter.reserve(Instant::now(), byte_count);
+            let slot = free_slots.pop().ok_or(Error::Closed)?;
+            let data = buffer.get_slot(slot).ok_or(Error::Closed)?;
+            let pieces = self.wait_for_pieces(leaf_limit).await;
+            let (blocks, hashes) = copy_pieces(&self.layout, pieces, data);
+            let data_bytes: usize = blocks.iter().map(|block| block.data_bytes).sum();
+            let pause = (self.limiter).reserve(Instant::now(), (data_bytes + hashes.len()) as u64);
             if !pause.is_zero() {
                 sleep(pause).await;
             }
-            write_frame(socket, parts).await?;
-            let delay = max_delay.min(self.started_at.elapsed() / DELAY_DIVISOR);
-            if !has_more && byte_count < FULL_FRAME_BYTES && delay >= Duration::from_millis(1) {
-                let _ = timeout(delay, self.is_urgent.notified()).await;
+            let mut frame = encode_frame(&BlockFrame { slot, blocks }, hashes.len() as u32);
+            frame.extend(hashes);
+            socket.write_all(&frame).await?;
+        }
+    }
+
+    /// Returns at least one piece, and at most `leaf_limit` leaves.
+    async fn wait_for_pieces(self: &Arc<Self>, leaf_limit: u64) -> Vec<Piece> {
+        loop {
+            let due_at = self.state.lock().due_at;
+            match due_at {
+                None => self.due_changed.notified().await,
+                Some(time) if time > Instant::now() => {
+                    let _ = timeout_at(time, self.due_changed.notified()).await;
+                }
+                Some(_) => {
+                    let Batch { pieces, unloaded } = self.take_batch(leaf_limit);
+                    if let Some(block) = unloaded {
+                        self.load_block(block).await;
+                    }
+                    if !pieces.is_empty() {
+                        return pieces;
+                    }
+                }
             }
         }
     }
 }
 
-/// Writes `parts`. They keep whole slabs in memory, so their rest is copied if the task does not read.
-async fn write_frame(socket: &mut UnixStream, parts: Vec<Bytes>) -> std::io::Result<()> {
-    let mut slices = Vec::from_iter(parts.iter().map(|part| IoSlice::new(part)));
-    let mut slices = &mut slices[..];
-    while !slices.is_empty() {
-        let Ok(result) = timeout(SHARED_WRITE_TIMEOUT, socket.write_vectored(slices)).await else {
-            let rest = Vec::from_iter(slices.iter().map(|slice| &**slice)).concat();
-            drop(parts);
-            return socket.write_all(&rest).await;
-        };
-        IoSlice::advance_slices(&mut slices, result?);
-    }
-    Ok(())
-}
-
-/// Returns the parts of the frame for `pieces`. Only a large piece refers to the memory of the cache.
-fn build_frame(layout: &RequestLayout, pieces: Vec<Piece>) -> Vec<Bytes> {
-    let is_small = |piece: &Piece| piece.leaves.count() < MIN_SHARED_LEAF_COUNT;
-    let is_joined = |left: &Piece, right: &Piece| {
-        left.segment == right.segment && is_small(left) && is_small(right)
+/// Copies the data of `pieces` to `output`, and returns their headers and their hashes.
+fn copy_pieces(
+    layout: &RequestLayout,
+    pieces: Vec<Piece>,
+    mut output: &mut [u8],
+) -> (Vec<BlockHeader>, Vec<u8>) {
+    let is_small = |piece: &Piece| piece.leaves.count() < MIN_SEPARATE_LEAF_COUNT;
+    // The task writes adjacent pieces with one call.
+    let are_adjacent = |left: &Piece, right: &Piece| {
+        let [left_leaves, right_leaves] =
+            [left, right].map(|piece| piece.leaves.bounds().unwrap_or_default());
+        (layout.find_selected_leaf(left.segment, left_leaves.end))
+            .is_none_or(|leaf| leaf >= right_leaves.start)
     };
-    let (mut headers, mut parts, mut buffer) = (Vec::new(), vec![Bytes::new()], Vec::new());
+    let is_joined = |left: &Piece, right: &Piece| {
+        left.segment == right.segment
+            && (is_small(left) && is_small(right) || are_adjacent(left, right))
+    };
+    let (mut headers, mut hashes) = (Vec::new(), Vec::new());
     for pieces in pieces.chunk_by(is_joined) {
         let segment = pieces[0].segment;
-        let tree = Tree::new(
-            &layout
-                .get_segment(segment)
-                .expect("a piece is selected")
-                .extent,
-        );
-        let contents = Vec::from_iter(pieces.iter().map(|piece| piece.content.clone()));
-        let leaves: RangeSet = pieces.iter().flat_map(|piece| &piece.leaves).collect();
-        let (offsets, mut source) = (tree.get_offsets(&leaves), BlockList::new(&contents));
-        match contents[0]
-            .share_bytes(&offsets)
-            .filter(|_| !is_small(&pieces[0]))
-        {
-            Some(data) => parts.extend([std::mem::take(&mut buffer).into(), data]),
-            None => source
-                .read_bytes(&offsets, &mut buffer)
-                .unwrap_or_else(|never| match never {}),
+        let record = layout.get_segment(segment).expect("a piece is selected");
+        let tree = Tree::new(&record.extent);
+        let mut runs = Vec::new();
+        for piece in pieces {
+            let offsets = tree.get_offsets(&piece.leaves);
+            (piece.content).visit_runs(&offsets, |offset, data| runs.push((offset, data)));
         }
-        let Ok(hashes) = BlockHashes::compute(&tree, &leaves, &mut source);
-        buffer.extend_from_slice(hashes.as_bytes());
+        runs.sort_by_key(|&(offset, _)| offset);
+        let free_bytes = output.len();
+        for (_, data) in runs {
+            let target = output.split_off_mut(..data.len());
+            target.expect("a batch fits a slot").copy_from_slice(data);
+        }
+        let leaves: RangeSet = pieces.iter().flat_map(|piece| &piece.leaves).collect();
+        let start = hashes.len();
+        if let [piece] = pieces
+            && piece.leaves == piece.content.leaves
+        {
+            hashes.extend_from_slice(piece.content.hashes().as_bytes());
+        } else {
+            let contents = Vec::from_iter(pieces.iter().map(|piece| piece.content.clone()));
+            let Ok(computed) = BlockHashes::compute(&tree, &leaves, &mut BlockList::new(&contents));
+            hashes.extend_from_slice(computed.as_bytes());
+        }
         headers.push(BlockHeader {
             segment,
             leaves,
-            data_bytes: offsets.count() as usize,
-            hash_bytes: hashes.as_bytes().len(),
+            data_bytes: free_bytes - output.len(),
+            hash_bytes: hashes.len() - start,
         });
     }
-    parts.push(buffer.into());
-    parts[0] = encode_frame(&headers, parts.iter().map(|part| part.len() as u32).sum()).into();
-    parts.retain(|part| !part.is_empty());
-    parts
+    (headers, hashes)
 }

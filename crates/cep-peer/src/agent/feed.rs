@@ -4,6 +4,7 @@
 //! that is not suspect. Once it stops, for whatever reason, the task goes on by itself, and the time
 //! since then counts toward its report.
 
+use std::io::BufReader;
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -17,9 +18,11 @@ use cep_session::Stopwatch;
 use cep_session::agent::{Agent, AgentReader, AgentService, AgentWriter, MAX_AGENT_FRAME_BYTES};
 use cep_store::worker::WorkerStore;
 use cep_transport::read_frame_blocking;
+use rustix::net::SendFlags;
 use tokio::sync::Notify;
 
-use super::protocol::{BlockHeader, DemandChange, Status, StreamDemand, Subscribe};
+use super::buffer::ReceiveBuffer;
+use super::protocol::{BlockFrame, DemandChange, Status, StreamDemand, Subscribe};
 use crate::Holders;
 use crate::pull::Receiver;
 
@@ -185,14 +188,7 @@ impl Feed {
             let (receiver, store, state) =
                 (self.receiver.clone(), self.store.clone(), threads.0.clone());
             let receive = move || {
-                let mut buffer = Vec::new();
-                while let Ok((headers, payload)) = read_frame_blocking::<Vec<BlockHeader>>(
-                    &*socket,
-                    &mut buffer,
-                    MAX_AGENT_FRAME_BYTES,
-                ) && receiver.store_agent_blocks(&store, &state.is_closed, &headers, payload)
-                {
-                }
+                let _ = receive_blocks(&socket, &receiver, &store, &state.is_closed);
                 state.failure.notify_one();
             };
             if let Err(error) = std::thread::Builder::new()
@@ -205,6 +201,26 @@ impl Feed {
             }
         }
         Some(sockets)
+    }
+}
+
+/// Stores the blocks that arrive on `socket`, until it ends or their subscription `is_closed`.
+fn receive_blocks(
+    socket: &UnixStream,
+    receiver: &Arc<Receiver>,
+    store: &WorkerStore,
+    is_closed: &AtomicBool,
+) -> Option<()> {
+    let buffer = ReceiveBuffer::receive(socket).ok()?;
+    let (mut reader, mut bytes) = (BufReader::new(socket), Vec::new());
+    loop {
+        let (frame, hashes): (BlockFrame, _) =
+            read_frame_blocking(&mut reader, &mut bytes, MAX_AGENT_FRAME_BYTES).ok()?;
+        let data = buffer.get_slot(frame.slot)?;
+        (receiver.store_agent_blocks(store, is_closed, &frame.blocks, data, hashes))
+            .then_some(())?;
+        let release = || rustix::net::send(socket, &[frame.slot], SendFlags::NOSIGNAL);
+        rustix::io::retry_on_intr(release).ok()?;
     }
 }
 

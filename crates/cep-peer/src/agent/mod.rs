@@ -1,5 +1,6 @@
 //! A task's side of the agent of its host. See `docs/agent.md`.
 
+pub mod buffer;
 mod feed;
 pub mod protocol;
 mod reads;

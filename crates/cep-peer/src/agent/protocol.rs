@@ -3,7 +3,7 @@
 //! | Service | From the task | From the agent |
 //! |---|---|---|
 //! | `Subscription` | One [`Subscribe`], then [`DemandChange`] | [`Status`] |
-//! | `Blocks` | | `Vec<`[`BlockHeader`]`>`, with the data and the hashes of each block as the payload |
+//! | `Blocks` | One byte for each slot that it releases | A [buffer](super::buffer), then [`BlockFrame`] with the hashes as the payload |
 //! | `Reads` | [`ReadRequest`] | `Option<`[`ReadReply`]`>`, with the data as the payload. None is a heartbeat |
 //!
 //! Sets of leaves that span segments are [positions](cep_core::worker::Positions).
@@ -65,13 +65,20 @@ pub struct Status {
     pub receiver: Option<PeerId>,
 }
 
+/// Blocks whose data is consecutive in one slot of the shared buffer.
+#[derive(Serialize, Deserialize)]
+pub struct BlockFrame {
+    pub slot: u8,
+    pub blocks: Vec<BlockHeader>,
+}
+
 /// Verified leaves of one segment.
 #[derive(Serialize, Deserialize)]
 pub struct BlockHeader {
     pub segment: SegmentId,
     pub leaves: RangeSet,
     pub data_bytes: usize,
-    /// The size of its [`cep_proof::BlockHashes`], which follow its data.
+    /// The size of its [`cep_proof::BlockHashes`].
     pub hash_bytes: usize,
 }
 

@@ -4,20 +4,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cep_session::Error;
-use cep_store::worker::{WorkerStore, WriteError};
+use cep_store::worker::{AgentBlock, WorkerStore, WriteError};
 
 use super::{Receiver, ReceiverEvent};
 use crate::agent::protocol::BlockHeader;
 
 impl Receiver {
-    /// Writes the blocks of one frame to `store`, unless their subscription `is_closed`. Returns whether
-    /// more may follow. Blocks on the disk.
+    /// Writes the blocks of one frame to `store`, unless their subscription `is_closed`. `data` and `hashes`
+    /// have those of all blocks. Returns whether more may follow. Blocks on the disk.
     pub(crate) fn store_agent_blocks(
         self: &Arc<Self>,
         store: &WorkerStore,
         is_closed: &AtomicBool,
         headers: &[BlockHeader],
-        mut payload: &[u8],
+        mut data: &[u8],
+        mut hashes: &[u8],
     ) -> bool {
         let _token = self.writes.token();
         let accepted: Option<Vec<_>> = {
@@ -34,18 +35,19 @@ impl Receiver {
         let Some(accepted) = accepted else {
             return false;
         };
-        let write = |header: &BlockHeader| {
-            let [data, hashes] = [header.data_bytes, header.hash_bytes]
-                .map(|length| payload.split_off(..length).unwrap_or_default());
-            let result = store.write_verified_block(header.segment, &header.leaves, data, hashes);
-            result.map_err(|error| match error {
-                WriteError::Io(error) => error.into(),
-                WriteError::Proof(error) => Error::failed("store a block of the agent", error),
-            })
-        };
-        let byte_counts: Vec<u64> = match headers.iter().map(write).collect() {
+        let blocks = headers.iter().map(|header| AgentBlock {
+            segment: header.segment,
+            leaves: &header.leaves,
+            data: data.split_off(..header.data_bytes).unwrap_or_default(),
+            hashes: hashes.split_off(..header.hash_bytes).unwrap_or_default(),
+        });
+        let byte_counts = match store.write_agent_blocks(blocks) {
             Ok(byte_counts) => byte_counts,
             Err(error) => {
+                let error = match error {
+                    WriteError::Io(error) => error.into(),
+                    WriteError::Proof(error) => Error::failed("store a block of the agent", error),
+                };
                 self.emit(ReceiverEvent::Failed(error));
                 self.stop();
                 return false;

@@ -68,6 +68,34 @@ impl CachedBlock {
         })
     }
 
+    /// Calls `visit` with the file offset and the bytes of each run of `offsets` that this block has.
+    pub fn visit_runs<'a>(&'a self, offsets: &RangeSet, mut visit: impl FnMut(u64, &'a [u8])) {
+        let (mut data, mut runs) = (&self.data[..], offsets.ranges());
+        for stored in &self.offsets {
+            while let [run, later @ ..] = runs
+                && run.start < stored.end
+            {
+                if stored.start < run.end {
+                    let common = intersect_ranges(run, &stored);
+                    let length = (common.end - common.start) as usize;
+                    visit(
+                        common.start,
+                        &data[(common.start - stored.start) as usize..][..length],
+                    );
+                }
+                if run.end > stored.end {
+                    break;
+                }
+                runs = later;
+            }
+            data = &data[(stored.end - stored.start) as usize..];
+        }
+    }
+
+    pub fn hashes(&self) -> &BlockHashes {
+        &self.hashes
+    }
+
     pub fn count_data_bytes(&self) -> u64 {
         self.data.len() as u64
     }

@@ -73,6 +73,8 @@ pub use self::state::{
     OutputForm, OutputLock, StoredRequest, get_state_directory, read_request,
     read_unfinished_request,
 };
+pub use self::state::{OutputForm, OutputLock, StoredRequest, get_state_directory, read_request};
+pub use self::writing::AgentBlock;
 
 use self::block_index::BlockIndex;
 use self::finish::Durability;

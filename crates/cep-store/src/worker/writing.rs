@@ -28,6 +28,15 @@ const MAX_UNSYNCED_JOURNAL_BYTES: u64 = 64 << 20;
 /// Anchors would save a larger block less than 0.3% of its size, and cost the records of its neighbors.
 const MAX_ANCHORED_LEAF_COUNT: u64 = 1024;
 
+/// Leaves that the agent of this host has verified.
+pub struct AgentBlock<'a> {
+    pub segment: SegmentId,
+    pub leaves: &'a RangeSet,
+    pub data: &'a [u8],
+    /// The encoded [`BlockHashes`].
+    pub hashes: &'a [u8],
+}
+
 /// Blocks that are in the payload, and not yet in the journal and the index.
 #[derive(Default)]
 struct PendingBlocks {
@@ -125,14 +134,28 @@ impl WorkerStore {
         })
     }
 
-    /// Like [`Self::write_block`], for the `data` of `leaves` that the agent of this host has verified.
-    /// `hashes` are its [`BlockHashes`]. Nothing is hashed, and only the shape is checked.
-    pub fn write_verified_block(
+    /// Like [`Self::write_blocks`], and returns the requested bytes of each block. Nothing is hashed, and
+    /// only the shape is checked.
+    pub fn write_agent_blocks<'a>(
         &self,
-        segment: SegmentId,
-        leaves: &RangeSet,
-        data: &[u8],
-        hashes: &[u8],
+        blocks: impl Iterator<Item = AgentBlock<'a>>,
+    ) -> Result<Vec<u64>, WriteError> {
+        let (gate, mut pending) = (self.lock_for_writing()?, PendingBlocks::default());
+        let byte_counts = blocks.map(|block| self.write_agent_block(block, &mut pending));
+        let byte_counts = byte_counts.collect();
+        self.record_blocks(pending, gate)?;
+        byte_counts
+    }
+
+    fn write_agent_block(
+        &self,
+        AgentBlock {
+            segment,
+            leaves,
+            data,
+            hashes,
+        }: AgentBlock,
+        pending: &mut PendingBlocks,
     ) -> Result<u64, WriteError> {
         let segment = self.layout.get_segment(segment);
         let segment = segment.ok_or(ProofError::LeavesOutsideSegment)?;
@@ -150,10 +173,7 @@ impl WorkerStore {
                 expected_bytes,
             })?,
         };
-        let (gate, mut pending) = (self.lock_for_writing()?, PendingBlocks::default());
-        let byte_count = self.write_payload(segment, leaves, &offsets, verified, &mut pending)?;
-        self.record_blocks(pending, gate)?;
-        Ok(byte_count)
+        self.write_payload(segment, leaves, &offsets, verified, pending)
     }
 
     /// Writes the requested bytes of `leaves`, whose bytes are at `offsets`, and returns their number.
