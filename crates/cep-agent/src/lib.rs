@@ -14,16 +14,15 @@ mod credentials;
 mod memory_limit;
 mod reads;
 mod receivers;
+mod removals;
 mod subscription;
 
-use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cep_messages::catalog::CatalogCall;
 use cep_server::RangeServer;
 use cep_session::address::{bind_worker_listener, find_advertised_ip};
 use cep_session::{Error, ErrorKind, PeerOptions, SchedulerClient};
@@ -40,8 +39,6 @@ pub use memory_limit::select_cache_memory;
 use reads::Fetches;
 use subscription::Subscriptions;
 
-/// The interval at which the agent asks whether the versions in its cache still exist.
-const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 /// The longest interval at which it checks whether it is idle.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -94,7 +91,7 @@ pub async fn run(
         cache,
         data_runtime: executor.handle().clone(),
         subscriptions: Subscriptions::default(),
-        fetches: Fetches::default(),
+        fetches: Fetches::new(options.peer.download_limit),
         relay: Default::default(),
         active_receiver_count: AtomicUsize::new(0),
         peer: options.peer,
@@ -115,7 +112,7 @@ pub async fn run(
     tokio::select! {
         never = connection::accept_tasks(listener, accepts, credentials.clone(), activity.clone()) => match never {},
         never = credentials.remove_unused() => match never {},
-        never = forget_removed_versions(&host, &client) => match never {},
+        never = removals::forget_removed_versions(&host.cache, &client) => match never {},
         Err(error) = start_relaying(&host, &client) => Err(error),
         error = client.wait_for_rejection() => Err(error),
         () = wait_until_idle(&host, &activity, options.idle_timeout) => Ok(()),
@@ -140,26 +137,6 @@ async fn start_relaying(host: &Host, client: &SchedulerClient) -> Result<(), Err
     }
     let _ = host.relay.set(relay);
     Ok(())
-}
-
-async fn forget_removed_versions(host: &Host, client: &SchedulerClient) -> Infallible {
-    loop {
-        sleep(REMOVAL_CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
-        for (version, segment) in host.cache.list_versions() {
-            let reply = client
-                .call_catalog(CatalogCall::GetSegmentRecord { version, segment })
-                .await;
-            match reply {
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    host.cache.remove_version(version);
-                }
-                Err(error) if error.kind() != ErrorKind::Retry => {
-                    tracing::warn!("cannot check whether a cached version exists: {error}");
-                }
-                _ => {}
-            }
-        }
-    }
 }
 
 async fn wait_until_idle(host: &Host, activity: &connection::Activity, timeout: Option<Duration>) {

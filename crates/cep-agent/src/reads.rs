@@ -1,10 +1,11 @@
 //! Answers the direct reads of tasks from the cache, and fetches each leaf that it lacks once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cep_core::source_choice::Source;
-use cep_layout::{RangeSet, SegmentId, VersionId};
+use cep_layout::{LEAF_BYTES, RangeSet, SegmentId, VersionId};
 use cep_messages::pull::{BlockOutcome, BlockRequest, MAX_PULL_LEAF_COUNT};
 use cep_messages::share::Share;
 use cep_peer::internal::agent_protocol::{ReadReply, ReadRequest};
@@ -13,19 +14,19 @@ use cep_proof::{Anchors, Tree, TreeSource, get_leaves};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
 use cep_session::run_blocking;
 use cep_store::cache::BlockList;
-use cep_transport::Error;
+use cep_transport::{Error, RateLimiter};
 use futures_util::future::{BoxFuture, Shared, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::{MissedTickBehavior, interval_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use crate::cache::{Block, collect_contents};
 use crate::credentials::Credential;
 
-/// The limit of the reads of one client that wait for holders. The first that waits for a task to read its
-/// replies holds them up, so this also bounds the blocks that it keeps in memory.
+/// The limits of the reads of one client that wait for holders, or whose replies it has yet to read. Those
+/// are copies, so a paused client keeps no slab of the cache in memory.
 const MAX_PENDING_READ_COUNT: usize = 4096;
 const MAX_PENDING_LEAF_COUNT: u64 = 4 * MAX_PULL_LEAF_COUNT;
 
@@ -34,9 +35,24 @@ type SharedFetch = Shared<BoxFuture<'static, FetchResult>>;
 /// A fetch and its leaves.
 type RunningFetch = (RangeSet, SharedFetch);
 
-/// The running fetches of each segment.
-#[derive(Default)]
-pub(crate) struct Fetches(Mutex<FxHashMap<(VersionId, SegmentId), Vec<RunningFetch>>>);
+/// The running fetches. Together they get the part of the host's download limit that one receiver has.
+pub(crate) struct Fetches {
+    by_segment: Mutex<FxHashMap<(VersionId, SegmentId), Vec<RunningFetch>>>,
+    limiter: RateLimiter,
+}
+
+impl Fetches {
+    pub fn new(download_limit: Option<u64>) -> Self {
+        Self {
+            by_segment: Mutex::default(),
+            limiter: RateLimiter::new(download_limit),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_segment.lock().is_empty()
+    }
+}
 
 /// Answers reads until the task closes the connection.
 pub(crate) async fn serve_reads(
@@ -48,15 +64,17 @@ pub(crate) async fn serve_reads(
     let mut heartbeats = interval_at(cep_session::get_next_tick(), AGENT_HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
-        let has_room =
-            pending.len() < MAX_PENDING_READ_COUNT && pending_leaf_count < MAX_PENDING_LEAF_COUNT;
+        let queued_bytes = writer.get_queued_bytes() as u64;
+        let has_room = pending.len() < MAX_PENDING_READ_COUNT
+            && pending_leaf_count + queued_bytes / LEAF_BYTES < MAX_PENDING_LEAF_COUNT;
         tokio::select! {
             biased;
+            result = writer.flush(), if queued_bytes > 0 => result?,
             Some((leaf_count, (reply, data))) = pending.next() => {
                 pending_leaf_count -= leaf_count;
                 writer.queue_with_payload(&Some(reply), data)?;
             }
-            _ = heartbeats.tick() => writer.queue(&None::<ReadReply>)?,
+            _ = heartbeats.tick(), if queued_bytes == 0 => writer.queue(&None::<ReadReply>)?,
             request = reader.read::<ReadRequest>(), if has_room => {
                 let request = request?;
                 let leaf_count = request.leaves.count();
@@ -67,7 +85,6 @@ pub(crate) async fn serve_reads(
                 pending.push(read_block(credential, request).map(move |answer| (leaf_count, answer)));
             }
         }
-        writer.flush().await?;
     }
 }
 
@@ -79,15 +96,9 @@ async fn read_block(credential: &Arc<Credential>, request: ReadRequest) -> (Read
         false => Err(Refusal::Exhausted),
     };
     let data = blocks.map(|blocks| {
-        let contents = collect_contents(&blocks);
-        let shared = contents
-            .iter()
-            .find_map(|content| content.share_bytes(&offsets));
-        shared.unwrap_or_else(|| {
-            let mut data = Vec::new();
-            let Ok(()) = BlockList::new(&contents).read_bytes(&offsets, &mut data);
-            data.into()
-        })
+        let mut data = Vec::new();
+        let Ok(()) = BlockList::new(&collect_contents(&blocks)).read_bytes(&offsets, &mut data);
+        Bytes::from(data)
     });
     let reply = ReadReply {
         id: request.id,
@@ -95,6 +106,14 @@ async fn read_block(credential: &Arc<Credential>, request: ReadRequest) -> (Read
         counts,
     };
     (reply, data.unwrap_or_default())
+}
+
+/// Brings the leaves of `request` into the cache, and returns whether that has succeeded.
+pub(crate) async fn cache_leaves(credential: &Arc<Credential>, request: ReadRequest) -> bool {
+    let (request, mut counts) = (Arc::new(request), FetchCounts::default());
+    collect_blocks(credential, &request, &mut counts)
+        .await
+        .is_ok()
 }
 
 /// Returns blocks that together have all leaves of `request`. Adds its own fetch to `counts`.
@@ -123,7 +142,7 @@ async fn collect_blocks(
     }
     {
         // A fetch leaves this table only after its block is in the cache.
-        let mut running = host.fetches.0.lock();
+        let mut running = host.fetches.by_segment.lock();
         blocks.extend((host.cache).find_blocks(request.version, &request.segment, &request.leaves));
         blocks.retain(|block| block.get_content().is_some());
         let mut missing = find_missing(&blocks);
@@ -167,7 +186,7 @@ fn start_fetch(
     let task = tokio::spawn(async move {
         let result = fetch_block(&credential, &request, &leaves).await;
         let (mut running, key) = (
-            credential.host.fetches.0.lock(),
+            credential.host.fetches.by_segment.lock(),
             (request.version, request.segment.id),
         );
         let fetches = running.entry(key).or_default();
@@ -189,6 +208,13 @@ async fn fetch_block(
     leaves: &RangeSet,
 ) -> FetchResult {
     let (pool, version, record) = (&credential.pool, request.version, &request.segment);
+    let host = &credential.host;
+    let share_count = host.active_receiver_count.load(Ordering::Relaxed) as u64 + 1;
+    let byte_count = leaves.count() * LEAF_BYTES * share_count;
+    let pause = host.fetches.limiter.reserve(Instant::now(), byte_count);
+    if !pause.is_zero() {
+        sleep(pause).await;
+    }
     let share = Share {
         owner: credential.client.endpoint().identity().get_owner(),
         job: request.job,

@@ -20,4 +20,4 @@ pub use scheduler_client::{
     Session, SessionEnd, SessionEvent, describe_wrong_reply, get_cluster_status,
 };
 pub use stall::wait_unless_stalled;
-pub use stopwatch::{Stopwatch, get_next_tick};
+pub use stopwatch::{Stopwatch, get_next_tick, round_up_to_tick};

@@ -14,8 +14,13 @@ const MAX_READ_INTERVAL: Duration = Duration::from_secs(1);
 /// Returns the next multiple of [`READ_INTERVAL`] since an origin that the whole process shares, so
 /// that its periodic checks need one wake-up together. See `journal/cpu-starvation.md`.
 pub fn get_next_tick() -> Instant {
+    round_up_to_tick(std::time::Instant::now().into())
+}
+
+/// Returns the first tick of [`get_next_tick`] after `time`.
+pub fn round_up_to_tick(time: Instant) -> Instant {
     static ORIGIN: LazyLock<Instant> = LazyLock::new(|| std::time::Instant::now().into());
-    let interval_count = ORIGIN.elapsed().div_duration_f64(READ_INTERVAL) as u32;
+    let interval_count = (time - *ORIGIN).div_duration_f64(READ_INTERVAL) as u32;
     *ORIGIN + READ_INTERVAL * (interval_count + 1)
 }
 

@@ -188,13 +188,13 @@ impl Cache {
     }
 
     /// Returns each cached version, with one of its segments.
-    pub fn list_versions(&self) -> Vec<(VersionId, SegmentId)> {
+    pub fn list_versions(&self) -> Vec<(VersionId, SegmentRecord)> {
         let chunks = &self.state.lock().chunks;
         let find_from = |start| {
-            chunks
-                .range((VersionId(start), 0, 0)..)
-                .next()
-                .map(|(key, _)| (key.0, key.1))
+            let (_, blocks) = chunks.range((VersionId(start), 0, 0)..).next()?;
+            blocks
+                .first()
+                .map(|block| (block.version, block.record.clone()))
         };
         std::iter::successors(find_from(0), |(version, _)| {
             find_from(version.0.checked_add(1)?)

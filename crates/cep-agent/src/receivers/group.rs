@@ -313,7 +313,8 @@ impl GroupReceiver {
             .host
             .active_receiver_count
             .load(Ordering::Relaxed)
-            .max(1);
+            .max(1)
+            + usize::from(!self.host.fetches.is_empty());
         let host_limit = (self.host.peer.download_limit).map(|limit| limit / receiver_count as u64);
         let task_limits = tasks.iter().map(|task| task.download_limit);
         let task_limit = task_limits

@@ -3,6 +3,7 @@
 //! Its *backlog* is what the cache has for it. While that exceeds its share of the cache, nothing more
 //! is pulled for it. A stream instead has its window pulled, since it needs the earliest bytes first.
 
+mod prefetch;
 mod queue;
 mod sender;
 
@@ -68,6 +69,11 @@ pub(crate) struct Subscriptions {
 impl Subscriptions {
     fn find(&self, token: u128) -> Option<Arc<Subscription>> {
         self.table.lock().get(&token).cloned()
+    }
+
+    fn has_large_request(&self) -> bool {
+        let table = self.table.lock();
+        (table.values()).any(|it| it.layout.requested_bytes() > 2 * prefetch::MAX_SMALL_BYTES)
     }
 
     fn set(&self, token: u128, subscription: Option<Arc<Subscription>>) {
@@ -138,7 +144,7 @@ impl Drop for Registration {
 
 /// Runs a subscription until its task closes the connection.
 pub(crate) async fn serve_subscription(
-    credential: &Credential,
+    credential: &Arc<Credential>,
     mut reader: AgentReader,
     mut writer: AgentWriter,
 ) -> Result<(), Error> {
@@ -154,20 +160,25 @@ pub(crate) async fn serve_subscription(
     host.cache
         .add_observer(subscription.layout.version().id, observer);
     writer.send(&subscription.get_status(token)).await?;
-    let add_needed = |needed: &RangeSet| {
-        if subscription.add_needed(needed) {
-            credential.receivers.add_task(subscription.clone());
-        }
-    };
-    add_needed(&needed);
+    let add_task = || credential.receivers.add_task(subscription.clone());
+    let mut is_prefetching = subscription.add_needed(&needed);
+    let mut prefetch = std::pin::pin!(subscription.prefetch(credential, &needed));
     let mut heartbeats = interval_at(cep_session::get_next_tick(), AGENT_HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
     loop {
         tokio::select! {
             () = subscription.end.cancelled() => return Ok(()),
+            () = &mut prefetch, if is_prefetching => {
+                is_prefetching = false;
+                add_task();
+            }
             _ = heartbeats.tick() => writer.send(&subscription.get_status(token)).await?,
             change = reader.read() => match change? {
-                DemandChange::Lost(positions) => add_needed(&positions),
+                DemandChange::Lost(positions) => {
+                    if subscription.add_needed(&positions) && !is_prefetching {
+                        add_task();
+                    }
+                }
                 DemandChange::Admitted(offsets) => subscription.move_window(offsets),
             },
         }

@@ -10,6 +10,7 @@ use cep_peer::internal::agent_buffer::{SLOT_BYTES, SLOT_COUNT, SendBuffer};
 use cep_peer::internal::agent_protocol::{BlockFrame, BlockHeader};
 use cep_proof::{BlockHashes, Tree};
 use cep_store::cache::BlockList;
+use cep_store::worker::separate_run;
 use cep_transport::{Error, encode_frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -117,7 +118,7 @@ fn copy_pieces(
         left.segment == right.segment
             && (is_small(left) && is_small(right) || are_adjacent(left, right))
     };
-    let (mut headers, mut hashes) = (Vec::new(), Vec::new());
+    let (mut headers, mut hashes, mut edges) = (Vec::new(), Vec::new(), Vec::new());
     for pieces in pieces.chunk_by(is_joined) {
         let segment = pieces[0].segment;
         let record = layout.get_segment(segment).expect("a piece is selected");
@@ -128,11 +129,16 @@ fn copy_pieces(
             (piece.content).visit_runs(&offsets, |offset, data| runs.push((offset, data)));
         }
         runs.sort_by_key(|&(offset, _)| offset);
-        let free_bytes = output.len();
-        for (_, data) in runs {
+        let (selected, free_bytes) = (layout.get_selected_extent(segment), output.len());
+        let mut append = |data: &[u8]| {
             let target = output.split_off_mut(..data.len());
             target.expect("a batch fits a slot").copy_from_slice(data);
+        };
+        edges.clear();
+        for (offset, data) in runs {
+            separate_run(selected, offset, data, |_, data| append(data), &mut edges);
         }
+        append(&edges);
         let leaves: RangeSet = pieces.iter().flat_map(|piece| &piece.leaves).collect();
         let start = hashes.len();
         if let [piece] = pieces
@@ -148,6 +154,7 @@ fn copy_pieces(
             segment,
             leaves,
             data_bytes: free_bytes - output.len(),
+            edge_bytes: edges.len(),
             hash_bytes: hashes.len() - start,
         });
     }

@@ -1,14 +1,15 @@
 //! A request whose bytes come from the agent of its host.
 //!
 //! It pulls nothing, watches no holder, and reports only its counters. [`Worker::end_delegation`] makes
-//! it an ordinary request, which goes on with what it has.
+//! it an ordinary request, which goes on with what it has, until [`Worker::resume_delegation`].
 
 use std::time::Duration;
 
 use cep_layout::{PeerId, RangeSet, SegmentId};
 
 use super::leader_view::LeaderView;
-use super::{Stall, StallReason, Worker};
+use super::{Action, Stall, StallReason, Worker};
+use crate::monitor::AvailabilityWatch;
 
 pub(super) struct Delegation {
     /// What the agent is waiting for, and its receiver.
@@ -22,7 +23,7 @@ pub(super) struct Delegation {
 pub struct AcceptedBlock(RangeSet);
 
 impl Worker {
-    /// Leaves the pulls to an agent. Must precede every event.
+    /// Leaves the pulls to an agent. It must have none.
     pub fn delegate(&mut self) {
         let (reason, nodes) = (StallReason::Queued, Vec::new());
         self.delegation = Some(Delegation {
@@ -30,6 +31,10 @@ impl Worker {
             receiver: None,
             lost: RangeSet::new(),
         });
+    }
+
+    pub fn is_delegated(&self) -> bool {
+        self.delegation.is_some()
     }
 
     /// Makes the request pull by itself. No agent has vouched for its holders during `doubt`, which
@@ -41,6 +46,41 @@ impl Worker {
             self.watch.add_credit(now, doubt);
             self.reporter.set_attached(false);
         }
+    }
+
+    /// Returns whether the request pulls by itself for a leader, and each missing leaf has a holder that
+    /// is not suspect and that it can reach.
+    pub fn is_supported(&self) -> bool {
+        let verdict = self.watch.get_verdict();
+        self.delegation.is_none()
+            && !self.coverage.is_complete()
+            && self.leader.has_leader(self.checked_at)
+            && verdict.unsupported.is_empty()
+            && verdict.cut_off_nodes.is_empty()
+            && self.get_report_age().is_none()
+    }
+
+    /// Returns whether [`Worker::resume_delegation`] would succeed.
+    pub fn can_delegate(&self) -> bool {
+        self.is_supported() && !self.is_storing()
+    }
+
+    /// Drops all pulls and leaves the rest to an agent, if that is possible now. The driver must then
+    /// attach again, and call [`Worker::set_holders`].
+    pub fn resume_delegation(&mut self, now: Duration) -> bool {
+        if !self.can_delegate() {
+            return false;
+        }
+        self.assignments.clear();
+        for address in self.sources.list_addresses() {
+            self.drop_pulls(address);
+            self.sources.remove(address);
+            self.actions.push_back(Action::Disconnect(address));
+        }
+        self.watch = AvailabilityWatch::new(self.coverage.positions.layout().version().id, now);
+        self.reporter.set_attached(false);
+        self.delegate();
+        true
     }
 
     /// Returns all positions that a new agent must send.

@@ -127,6 +127,10 @@ pub(super) struct Sources {
 }
 
 impl Sources {
+    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+        self.states.keys().copied().collect()
+    }
+
     pub fn get_mut(&mut self, address: SocketAddr) -> Option<&mut SourceState> {
         self.states.get_mut(&address)
     }

@@ -46,7 +46,18 @@ pub(crate) struct Feed {
     pub download_limit: Option<u64>,
     /// The window that the user has set, if this is a stream.
     pub window_bytes: Option<u64>,
-    pub waited: Duration,
+    /// The limit of the window in the task's own memory.
+    pub task_window_bytes: u64,
+    /// For how long the task has been waiting.
+    pub age: Stopwatch,
+}
+
+/// Why a request has left its agent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Departure {
+    AgentFailed,
+    /// The agent runs, and has not vouched.
+    Unsupported,
 }
 
 /// How long no agent has vouched, and how many have been tried in that time.
@@ -56,21 +67,30 @@ struct Doubt {
 }
 
 impl Feed {
-    /// Subscribes on `connection`, and returns once the request pulls by itself.
-    pub async fn run(self, connection: (AgentReader, AgentWriter)) {
+    /// Subscribes on `connection`, and returns once the request pulls by itself. The agent `is_successor`
+    /// if the request has had another.
+    pub async fn run(
+        &mut self,
+        connection: (AgentReader, AgentWriter),
+        is_successor: bool,
+    ) -> Departure {
         let mut doubt = Doubt {
             duration: Stopwatch::start_at(Duration::ZERO),
-            attempt_count: 0,
+            attempt_count: usize::from(is_successor),
         };
-        let (mut connection, mut age) = (Some(connection), Stopwatch::start_at(self.waited));
+        let mut age = Stopwatch::start_at(self.age.read_elapsed());
+        let (mut connection, mut departure) = (Some(connection), Departure::AgentFailed);
         while let Some(current) = connection.take() {
-            let may_continue = self
+            if self
                 .follow_agent(current, &mut doubt, &mut age)
                 .await
-                .is_none();
+                .is_some()
+            {
+                departure = Departure::Unsupported;
+                break;
+            }
             doubt.attempt_count += 1;
-            if may_continue
-                && doubt.attempt_count <= MAX_ATTEMPT_COUNT
+            if doubt.attempt_count <= MAX_ATTEMPT_COUNT
                 && self.receiver.inspect(Worker::get_completion).is_none()
             {
                 connection = self.agent.connect(AgentService::Subscription).await;
@@ -82,6 +102,8 @@ impl Feed {
             worker.end_delegation(now, doubt);
             worker.grow_window(self.window_bytes.unwrap_or(0));
         });
+        (self.task_window_bytes, self.age) = (u64::MAX, age);
+        departure
     }
 
     /// Returns none if the agent has failed, and otherwise when the task must seek its holders.
@@ -159,7 +181,7 @@ impl Feed {
             stream: (admitted.zip(self.window_bytes)).map(|(admitted, window_bytes)| {
                 StreamDemand {
                     admitted,
-                    task_window_bytes: window_bytes.min(DELEGATED_WINDOW_BYTES),
+                    task_window_bytes: window_bytes.min(self.task_window_bytes),
                     window_bytes,
                 }
             }),

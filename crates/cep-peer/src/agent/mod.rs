@@ -5,5 +5,5 @@ mod feed;
 pub mod protocol;
 mod reads;
 
-pub(crate) use feed::{DELEGATED_WINDOW_BYTES, Feed};
+pub(crate) use feed::{DELEGATED_WINDOW_BYTES, Departure, Feed};
 pub(crate) use reads::AgentReads;

@@ -78,6 +78,8 @@ pub struct BlockHeader {
     pub segment: SegmentId,
     pub leaves: RangeSet,
     pub data_bytes: usize,
+    /// The number of unrequested bytes among those, which follow the requested ones.
+    pub edge_bytes: usize,
     /// The size of its [`cep_proof::BlockHashes`].
     pub hash_bytes: usize,
 }

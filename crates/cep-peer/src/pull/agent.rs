@@ -39,6 +39,7 @@ impl Receiver {
             segment: header.segment,
             leaves: &header.leaves,
             data: data.split_off(..header.data_bytes).unwrap_or_default(),
+            edge_bytes: header.edge_bytes,
             hashes: hashes.split_off(..header.hash_bytes).unwrap_or_default(),
         });
         let byte_counts = match store.write_agent_blocks(blocks) {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cep_core::worker::Worker;
 use cep_layout::{PeerId, SegmentRecord, Selection};
 use cep_messages::catalog::RecordPage;
 use cep_messages::dispatch::{StageCommand, WorkerCommand, WorkerReport};
@@ -10,13 +11,16 @@ use cep_server::RangeServer;
 use cep_server::RelayOrigin;
 use cep_session::{
     Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog, resume_panic,
+    round_up_to_tick,
 };
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
-use super::delegation::Independence;
+use super::delegation::{Delegation, DelegationEvent, DelegationTasks};
 use super::holders::HeldSegments;
 use super::{Holders, ResolvedQuery};
+use crate::agent::Departure;
 use crate::pull::{Receiver, ReceiverEvent};
 
 /// Takes the commands for the stages of a worker, each with that worker's incarnation.
@@ -50,8 +54,8 @@ pub struct Attachment {
     server: Option<RangeServer>,
     selection: Arc<Selection>,
     refresh: JoinSet<Option<RecordPage>>,
-    /// Has a task while an agent pulls for the request.
-    pub(super) delegation: JoinSet<Independence>,
+    /// Has a task while an agent pulls for the request, or may do so again.
+    pub(super) delegation: DelegationTasks,
 }
 
 impl Attachment {
@@ -91,6 +95,7 @@ impl Attachment {
     /// Exchanges messages until there is an event for the owner. Cancel-safe.
     pub async fn next_event(&mut self) -> AttachmentEvent {
         loop {
+            let deadline = self.get_deadline();
             let event = tokio::select! {
                 biased;
                 Some(event) = self.events.recv() => self.handle_receiver_event(event),
@@ -99,12 +104,11 @@ impl Attachment {
                     records.ok().flatten().map(|records| self.update_holders(records))
                 }
                 Some(result) = self.delegation.join_next() => {
-                    let (registration, server) = resume_panic(result).await;
-                    self.server = server;
-                    self.session.replace_registration(Registration::Worker(registration));
-                    self.handle_session_event(SessionEvent::Detached)
+                    let (delegation, event) = resume_panic(result).await;
+                    self.handle_delegation_event(delegation, event);
+                    None
                 }
-                () = tokio::time::sleep_until(self.receiver.poll_timeout().into()) => {
+                () = tokio::time::sleep_until(deadline) => {
                     self.receiver.update(|worker, _| {
                         if let Some(server) = &self.server {
                             worker.set_upload_load(server.get_upload_load());
@@ -117,6 +121,38 @@ impl Attachment {
             };
             if let Some(event) = event {
                 return event;
+            }
+        }
+    }
+
+    /// Returns when the receiver must be updated. While an agent pulls for it, nothing is urgent, and the
+    /// timers of the process share their wake-ups.
+    fn get_deadline(&self) -> Instant {
+        let deadline = self.receiver.poll_timeout().into();
+        match self.receiver.inspect(Worker::is_delegated) {
+            true => round_up_to_tick(deadline),
+            false => deadline,
+        }
+    }
+
+    fn handle_delegation_event(&mut self, mut delegation: Delegation, event: DelegationEvent) {
+        if matches!(event, DelegationEvent::AgentFound(_)) && !delegation.resume() {
+            self.delegation.spawn(delegation.find_agent());
+            return;
+        }
+        self.server = delegation.relay.clone().map(|(server, _)| server);
+        (self.session).replace_registration(Registration::Worker(delegation.registration.clone()));
+        self.handle_session_event(SessionEvent::Detached);
+        match event {
+            DelegationEvent::Departed(Departure::Unsupported) => {}
+            DelegationEvent::Departed(Departure::AgentFailed) => {
+                self.delegation.spawn(delegation.wait_for_return());
+            }
+            DelegationEvent::AgentFound(connection) => {
+                let segments = delegation.feed.store.layout().segments();
+                self.add_holders(&self.held_segments.replace_holders(segments));
+                delegation.feed.holders = self.holders.clone();
+                self.delegation.spawn(delegation.follow_agents(connection));
             }
         }
     }

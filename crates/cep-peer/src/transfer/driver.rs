@@ -264,7 +264,13 @@ impl Driver {
             let result = tokio::select! {
                 biased;
                 reason = &mut *stop => return Err(reason.unwrap_or(StopReason::Interruption)),
-                _ = timer.tick() => self.handle_tick(deadline),
+                _ = timer.tick() => {
+                    // The many tasks of an agent each wake up once for all their timers.
+                    if self.attachment.receiver.inspect(Worker::is_delegated) {
+                        timer.reset_at(cep_session::get_next_tick());
+                    }
+                    self.handle_tick(deadline)
+                }
                 Some(result) = self.disk_tasks.join_next() => {
                     let result = resume_panic(result).await;
                     result.and_then(|result| self.handle_disk_result(result))

@@ -15,7 +15,7 @@ use cep_proof::get_covering_leaves;
 use cep_server::RangeServer;
 use cep_session::address::{bind_worker_listener, find_advertised_ip};
 use cep_session::agent::AgentService;
-use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient};
+use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient, Stopwatch};
 use cep_store::worker::{
     Cancellation, OutputForm, OutputLock, StoredRequest, WorkerStore, get_state_directory,
 };
@@ -23,7 +23,7 @@ use cep_transport::executor::Executor;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::delegation::run_delegation;
+use super::delegation::Delegation;
 use super::holders::HeldSegments;
 use super::stages::Stages;
 use super::waiting::LeaderWait;
@@ -216,10 +216,11 @@ pub(super) async fn start(
             job: request.peer.job.clone(),
             download_limit: request.peer.download_limit,
             window_bytes,
-            waited: wait.get_waited(),
+            task_window_bytes: DELEGATED_WINDOW_BYTES,
+            age: Stopwatch::start_at(wait.get_waited()),
         };
-        let peer = request.peer.clone();
-        (attachment.delegation).spawn(run_delegation(feed, connection, client, registration, peer));
+        let delegation = Delegation::new(feed, client, registration, &request.peer);
+        (attachment.delegation).spawn(delegation.follow_agents(connection));
     }
     if let Some(saved) = saved_segments {
         attachment.add_holders(&saved.replace_holders(layout.segments()));

@@ -55,7 +55,7 @@ pub(super) fn start_agent(
         .stderr(Stdio::null())
         .spawn()
         .map_err(|error| io::Error::other(format!("cannot run {program:?}: {error}")))?;
-    // Without this thread, an agent that ends before this process remains as a zombie.
+    // The child exits once it has forked the agent, and would remain as a zombie.
     let waiter = std::thread::Builder::new().name("cep-agent-wait".to_owned());
     let _ = waiter.spawn(move || child.wait());
     Ok(())

@@ -57,17 +57,6 @@ impl CachedBlock {
         Self::verify(segment, &cep_messages::decode(leaves).ok()?, payload).ok()
     }
 
-    /// Returns the bytes at the file offsets `offsets` without a copy, if they are one run of this block.
-    pub fn share_bytes(&self, offsets: &RangeSet) -> Option<Bytes> {
-        let ([run], [stored]) = (offsets.ranges(), self.offsets.ranges()) else {
-            return (*offsets == self.offsets).then(|| self.data.clone());
-        };
-        (stored.start <= run.start && run.end <= stored.end).then(|| {
-            (self.data)
-                .slice((run.start - stored.start) as usize..(run.end - stored.start) as usize)
-        })
-    }
-
     /// Calls `visit` with the file offset and the bytes of each run of `offsets` that this block has.
     pub fn visit_runs<'a>(&'a self, offsets: &RangeSet, mut visit: impl FnMut(u64, &'a [u8])) {
         let (mut data, mut runs) = (&self.data[..], offsets.ranges());

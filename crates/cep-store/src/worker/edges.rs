@@ -36,17 +36,13 @@ impl<'a> SeparatedBytes<'a> {
         for run in offsets {
             let bytes;
             (bytes, remaining) = remaining.split_at((run.end - run.start) as usize);
-            let mut edge_start = 0;
-            selected.for_each_run(run.clone(), |piece| {
-                let positions = get_positions(&piece, run.start);
-                edges.extend_from_slice(&bytes[edge_start..positions.start]);
-                edge_start = positions.end;
-                requested.extend_from_slice(&bytes[positions]);
+            let append = |piece: Range<u64>, bytes: &[u8]| {
+                requested.extend_from_slice(bytes);
                 let end = piece.end.div_ceil(LEAF_BYTES);
                 selected_leaf_count += end - (piece.start / LEAF_BYTES).max(counted_end);
                 counted_end = end;
-            });
-            edges.extend_from_slice(&bytes[edge_start..]);
+            };
+            separate_run(selected, run.start, bytes, append, &mut edges);
         }
         Self {
             requested: requested.into(),
@@ -54,6 +50,25 @@ impl<'a> SeparatedBytes<'a> {
             selected_leaf_count,
         }
     }
+}
+
+/// Passes each `selected` run of `data`, which is at the file offset `offset`, to `append_requested`, and
+/// appends the others to `edges`.
+pub fn separate_run(
+    selected: &Extent,
+    offset: u64,
+    data: &[u8],
+    mut append_requested: impl FnMut(Range<u64>, &[u8]),
+    edges: &mut Vec<u8>,
+) {
+    let mut edge_start = 0;
+    selected.for_each_run(offset..offset + data.len() as u64, |piece| {
+        let positions = get_positions(&piece, offset);
+        edges.extend_from_slice(&data[edge_start..positions.start]);
+        edge_start = positions.end;
+        append_requested(piece, &data[positions]);
+    });
+    edges.extend_from_slice(&data[edge_start..]);
 }
 
 /// Fills `output` with the bytes at the offsets `run`, and removes them from the start of `requested`

@@ -65,6 +65,7 @@ use cep_layout::{RequestId, RequestLayout};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::cancellation::Cancellation;
+pub use self::edges::separate_run;
 pub use self::error::{StoreError, StoreErrorKind, WriteError};
 pub use self::memory_payload::SharedBytes;
 pub use self::open::{VerifiedOutput, verify_output};
@@ -73,7 +74,6 @@ pub use self::state::{
     OutputForm, OutputLock, StoredRequest, get_state_directory, read_request,
     read_unfinished_request,
 };
-pub use self::state::{OutputForm, OutputLock, StoredRequest, get_state_directory, read_request};
 pub use self::writing::AgentBlock;
 
 use self::block_index::BlockIndex;

@@ -32,7 +32,9 @@ const MAX_ANCHORED_LEAF_COUNT: u64 = 1024;
 pub struct AgentBlock<'a> {
     pub segment: SegmentId,
     pub leaves: &'a RangeSet,
+    /// The requested bytes, and then `edge_bytes` others.
     pub data: &'a [u8],
+    pub edge_bytes: usize,
     /// The encoded [`BlockHashes`].
     pub hashes: &'a [u8],
 }
@@ -153,6 +155,7 @@ impl WorkerStore {
             segment,
             leaves,
             data,
+            edge_bytes,
             hashes,
         }: AgentBlock,
         pending: &mut PendingBlocks,
@@ -166,14 +169,41 @@ impl WorkerStore {
         let tree = Tree::new(&segment.extent);
         let offsets = tree.get_offsets(leaves);
         let (actual_bytes, expected_bytes) = (data.len(), offsets.count() as usize);
-        let verified = match BlockHashes::decode(&tree, leaves, hashes) {
-            Some((hashes, [])) if actual_bytes == expected_bytes => VerifiedBlock { data, hashes },
+        let selected = self.layout.get_selected_extent(segment.id);
+        // Only a block with a gap in the packed bytes needs a count for each run.
+        let is_requested_size = |byte_count: u64| {
+            byte_count == selected.count_bytes(offsets.bounds().unwrap_or_default())
+                || byte_count
+                    == offsets
+                        .iter()
+                        .map(|run| selected.count_bytes(run))
+                        .sum::<u64>()
+        };
+        let (requested, edges) = data.split_at(actual_bytes.saturating_sub(edge_bytes));
+        let hashes = match BlockHashes::decode(&tree, leaves, hashes) {
+            Some((hashes, []))
+                if actual_bytes == expected_bytes && is_requested_size(requested.len() as u64) =>
+            {
+                hashes
+            }
             _ => Err(ProofError::PayloadLength {
                 actual_bytes,
                 expected_bytes,
             })?,
         };
-        self.write_payload(segment, leaves, &offsets, verified, pending)
+        let bytes = SeparatedBytes {
+            requested: requested.into(),
+            edges: edges.to_vec(),
+            selected_leaf_count: leaves.count(),
+        };
+        let byte_count = self.write_separated(segment, leaves, &offsets, bytes, hashes, pending)?;
+        // The task needs no anchors, and relays nothing.
+        pending
+            .blocks
+            .last_mut()
+            .into_iter()
+            .for_each(|block| block.record = None);
+        Ok(byte_count)
     }
 
     /// Writes the requested bytes of `leaves`, whose bytes are at `offsets`, and returns their number.
@@ -185,11 +215,24 @@ impl WorkerStore {
         verified: VerifiedBlock,
         pending: &mut PendingBlocks,
     ) -> Result<u64, WriteError> {
+        let selected = self.layout.get_selected_extent(segment.id);
+        let bytes = SeparatedBytes::new(selected, offsets, verified.data);
+        self.write_separated(segment, leaves, offsets, bytes, verified.hashes, pending)
+    }
+
+    fn write_separated(
+        &self,
+        segment: &SegmentRecord,
+        leaves: &RangeSet,
+        offsets: &RangeSet,
+        bytes: SeparatedBytes,
+        hashes: BlockHashes,
+        pending: &mut PendingBlocks,
+    ) -> Result<u64, WriteError> {
         let Some(bounds) = leaves.bounds() else {
             return Ok(0);
         };
         let selected = self.layout.get_selected_extent(segment.id);
-        let bytes = SeparatedBytes::new(selected, offsets, verified.data);
         if bytes.selected_leaf_count != leaves.count() {
             return Err(ProofError::LeavesNotRequested.into());
         }
@@ -201,8 +244,8 @@ impl WorkerStore {
             false => spans.widen(leaves),
         };
         // A whole small file is no neighbor of another block, and its record is quickly read.
-        let is_cached = !verified.hashes.as_bytes().is_empty();
-        let record = Record::new(leaves.clone(), verified.hashes, bytes.edges);
+        let is_cached = !hashes.as_bytes().is_empty();
+        let record = Record::new(leaves.clone(), hashes, bytes.edges);
         let offset = pending.encoded_records.len();
         record.encode(segment.id, &mut pending.encoded_records);
         let location = Location {

@@ -45,6 +45,21 @@ pub struct Arguments {
     peer: PeerArguments,
 }
 
+impl Arguments {
+    /// Continues an agent that a client has started in a grandchild, so that the client's `wait` does not
+    /// wait for it. Must precede the first thread. If there is one, or `fork` fails, it stays a child.
+    #[expect(unsafe_code, reason = "fork has no safe binding")]
+    pub fn leave_parent(&self) {
+        let has_one_thread =
+            || std::fs::read_dir("/proc/self/task").is_ok_and(|it| it.count() == 1);
+        // SAFETY: no other thread exists that could hold a lock.
+        if self.detached && has_one_thread() && unsafe { libc::fork() } > 0 {
+            // SAFETY: `_exit` takes no pointer, and the child has all the state.
+            unsafe { libc::_exit(0) }
+        }
+    }
+}
+
 pub fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let config = config.load()?;
     let memory_bytes =

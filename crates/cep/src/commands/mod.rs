@@ -116,6 +116,9 @@ impl Cli {
         ) {
             process::retain_frame_buffers();
         }
+        if let Command::Agent(arguments) = &self.command {
+            arguments.leave_parent();
+        }
         if self.is_server() {
             enable_queue(QueuePolicy::Always);
         }

@@ -141,6 +141,75 @@ fn tasks_of_a_killed_or_paused_agent_go_on_and_get_no_byte_twice() {
 }
 
 #[test]
+fn tasks_return_to_a_restarted_agent() {
+    let content = generate_bytes(10, 30_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let agent = start_agent(&cluster, "");
+    let get = "CEP_LOG=info cep get ocean@v1 --window 1MiB --output - 2> log";
+    let consumer = "(head -c 1; touch started; read -r <&3; cat) > stream";
+    let mut stream = (cluster.build_script(&format!("exec 3<&0; {get} | {consumer}"))).spawn();
+    let mut download =
+        (cluster.cep("get ocean@v1 --json --download-limit 100kB --output a")).spawn();
+    download.wait_for_progress(1);
+    wait_until("the first byte", || cluster.get_path("started").exists());
+
+    drop(agent);
+    let count_own_bytes =
+        |line: &Value| get_count(line, "received_bytes") - get_count(line, "agent_bytes");
+    let independent = download.wait_for_json(|line| count_own_bytes(line) > 100_000);
+    let has_logged =
+        |text| (std::fs::read_to_string(cluster.get_path("log")).unwrap()).contains(text);
+    wait_until("the departure", || has_logged("without the agent"));
+    let _agent = start_agent(&cluster, "");
+
+    let agent_bytes = get_count(&independent, "agent_bytes");
+    download.wait_for_json(|line| get_count(line, "agent_bytes") > agent_bytes);
+    download.send_signal(Signal::TERM);
+    let stopped = download.wait().expect_status(4).parse_last_line();
+    assert_eq!(stopped["received_bytes"], stopped["durable_bytes"]);
+    cluster.cep("get ocean@v1 --output a").expect_success();
+    assert_content(&cluster.get_path("a"), &content);
+    wait_until("the return", || has_logged("returns to the agent"));
+    drop(stream.take_stdin());
+    stream.wait().expect_status(0);
+    assert_content(&cluster.get_path("stream"), &content);
+}
+
+#[test]
+fn small_requests_do_not_wait_for_a_large_one_that_covers_them() {
+    let content = generate_bytes(11, 40_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    // The large request would take 400 s.
+    let _agent = start_agent(&cluster, "--download-limit 100kB");
+    let mut large = cluster.cep("get ocean@v1 --json --output large").spawn();
+    large.wait_for_progress(1);
+
+    for selection in [[39_000_000, 3000, 3000, 1], [77, 100, 3_900_001, 10]] {
+        let range = selection.map(|number| number.to_string()).join(":");
+        let get = format!("get ocean@v1 --range {range} --timeout 60s --overwrite --output small");
+        cluster.cep(&get).expect_success();
+        assert_content(
+            &cluster.get_path("small"),
+            &select_runs(&content, selection),
+        );
+    }
+}
+
+#[tokio::test]
+async fn download_limit_applies_to_direct_reads() {
+    let content = generate_bytes(12, 1_000_000);
+    let cluster = Cluster::start_with_replicas(1, &content);
+    let _agent = start_agent(&cluster, "--download-limit 500kB");
+    let client = Client::new(load_config(&cluster)).unwrap();
+    let (version, started_at) = ("ocean@v1".parse().unwrap(), std::time::Instant::now());
+
+    let bytes = client.read(&version, Read::range("a", 0..1_000_000)).await;
+
+    assert!(bytes.unwrap() == content);
+    assert!(started_at.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
 fn killed_task_resumes_through_the_agent() {
     let content = generate_bytes(3, 4_000_000);
     let cluster = Cluster::start_with_replicas(1, &content);
@@ -278,9 +347,14 @@ fn clients_start_one_agent_replace_it_and_leave_none() {
     workers
         .iter_mut()
         .for_each(|worker| _ = worker.wait_for_progress(1));
-    let [agent] = list_started_agents(&cluster)[..] else {
-        panic!("expected one agent");
-    };
+    let [agent]: [Pid; 1] = wait_for("exactly one agent", || {
+        list_started_agents(&cluster).try_into().ok()
+    });
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", agent.as_raw_nonzero())).unwrap();
+    for worker in &workers {
+        assert!(!status.contains(&format!("PPid:\t{}\n", worker.get_pid().as_raw_nonzero())));
+    }
 
     kill_process(agent, Signal::KILL).unwrap();
 

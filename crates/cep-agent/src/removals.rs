@@ -1,0 +1,65 @@
+//! Removes the blocks of versions that the catalog no longer has.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use cep_layout::SegmentRecord;
+use cep_messages::catalog::{CatalogCall, CatalogReply};
+use cep_session::{Error, ErrorKind, SchedulerClient};
+use tokio::time::sleep;
+
+use crate::cache::Cache;
+
+/// The interval at which the agent asks whether the versions in its cache still exist.
+const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+
+pub(crate) async fn forget_removed_versions(cache: &Cache, client: &SchedulerClient) -> Infallible {
+    loop {
+        sleep(REMOVAL_CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
+        for (version, cached) in cache.list_versions() {
+            let segment = cached.id;
+            let reply = client.call_catalog(CatalogCall::GetSegmentRecord { version, segment });
+            let records = reply.await.map(|reply| match reply {
+                CatalogReply::Records(page) => page.segments,
+                _ => Vec::new(),
+            });
+            if is_removed(&cached, records) {
+                cache.remove_version(version);
+            }
+        }
+    }
+}
+
+/// Judges the catalog's `records` for the IDs of the `cached` segment. After a restore, the ID of a lost
+/// version can belong to another.
+fn is_removed(cached: &SegmentRecord, records: Result<Vec<SegmentRecord>, Error>) -> bool {
+    match records {
+        Ok(records) => records.iter().any(|record| record.root != cached.root),
+        Err(error) => {
+            if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Retry) {
+                tracing::warn!("cannot check whether a cached version exists: {error}");
+            }
+            error.kind() == ErrorKind::NotFound
+        }
+    }
+}
+
+#[test]
+fn a_version_is_removed_if_its_id_is_unknown_or_has_other_content() {
+    let create_record = |root| SegmentRecord {
+        id: 0,
+        file: 0,
+        extent: (0..1000).into(),
+        root: [root; 32],
+        first_cell: 0,
+        holders: Vec::new(),
+    };
+    let replies = [
+        Ok(vec![create_record(1)]),
+        Ok(vec![create_record(2)]),
+        Err(Error::new(ErrorKind::NotFound, "no such version")),
+        Err(Error::retry("no leader")),
+    ];
+    let actual = replies.map(|reply| is_removed(&create_record(1), reply));
+    assert_eq!(actual, [false, true, true, false]);
+}
