@@ -50,6 +50,7 @@ class Client:
         patterns: list[_Pattern] | None,
         part: str | None,
         follow_external_links: bool,
+        parent: tuple[str, list[str]] | None,
     ) -> Operation[tuple[int, int, bool, int]]: ...
     def seal(
         self,

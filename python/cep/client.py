@@ -190,6 +190,8 @@ class Client:
         patterns: Iterable[Pattern] | None = None,
         part: tuple[int, int] | None = None,
         follow_external_links: bool = False,
+        parent: str | None = None,
+        removed_paths: Iterable[str] = (),
     ) -> Publication:
         """Adds the file or directory `path` to `version` in place, like `cep publish`.
 
@@ -204,7 +206,14 @@ class Client:
             part: `(index, count)` of this publisher, from 0. `seal` then requires every index.
             follow_external_links: Whether the symbolic links of a directory may lead to files
                 outside it. Every reader can then read those.
+            parent: The sealed version from whose files `version` starts.
+            removed_paths: The files and directories of `parent` that `version` leaves out.
         """
+        if isinstance(removed_paths, str):
+            raise TypeError(f"removed_paths must be a list of paths, not {removed_paths!r}")
+        removed = list(removed_paths)
+        if removed and parent is None:
+            raise ValueError("removed_paths requires a parent")
         selection = None if patterns is None else convert_patterns(patterns)
         path, node_directory = expanduser(path), expanduser(node_directory)
         operation = self.binding.publish(
@@ -217,6 +226,7 @@ class Client:
             selection,
             None if part is None else "/".join(map(str, part)),
             follow_external_links,
+            None if parent is None else (parent, removed),
         )
         return Publication(*operation.wait())
 

@@ -48,7 +48,7 @@ impl ClusterState {
                     && (changes.iter().flatten()).any(|&id| self.requests.count_active(id) > 0)
                 {
                     self.requests
-                        .end_removed(|version| self.catalog.get_sealed(version).is_none());
+                        .end_removed(|version| !self.catalog.has_view(version));
                 }
                 Ok(Applied::Catalog(Box::new(reply)))
             }
@@ -108,8 +108,7 @@ impl ClusterState {
                 requested_bytes,
             } => {
                 let version = registration.version;
-                let sealed = self.catalog.require_sealed(version)?;
-                let version_name = sealed.info.name.to_string();
+                let version_name = self.catalog.require_view(version)?.info.name.to_string();
                 let peer = PeerId(log_index);
                 return self
                     .requests

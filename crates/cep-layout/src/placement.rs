@@ -54,6 +54,30 @@ impl Placement {
         class.map_or(&[], |&class| &self.classes[class as usize])
     }
 
+    /// Concatenates `parts`, each with its number of segments. Those without a placement have no holders.
+    pub fn concatenate<'a>(parts: impl Iterator<Item = (Option<&'a Self>, usize)>) -> Self {
+        let mut builder = PlacementBuilder::default();
+        for (part, segment_count) in parts {
+            let Some(part) = part else {
+                let (class, classes) = (
+                    builder.add_class([]),
+                    &mut builder.placement.segment_classes,
+                );
+                classes.resize(classes.len() + segment_count, class);
+                continue;
+            };
+            let classes = part.classes.iter();
+            let ids =
+                Vec::from_iter(classes.map(|holders| builder.add_class(holders.iter().copied())));
+            let classes = part
+                .segment_classes
+                .iter()
+                .map(|&class| ids[class as usize]);
+            builder.placement.segment_classes.extend(classes);
+        }
+        builder.finish()
+    }
+
     /// Returns a copy in which `node` also holds `segments`. The holders are compared once per
     /// class and not per segment, since every replica runs this for each batch of pinned copies.
     pub fn add_holder(&self, node: NodeId, segments: &RangeSet) -> Self {
@@ -94,19 +118,23 @@ pub struct PlacementBuilder {
 impl PlacementBuilder {
     /// Appends a segment. `holders` may have any order, and repetitions.
     pub fn add_segment(&mut self, holders: impl IntoIterator<Item = NodeId>) {
+        let class = self.add_class(holders);
+        self.placement.segment_classes.push(class);
+    }
+
+    fn add_class(&mut self, holders: impl IntoIterator<Item = NodeId>) -> ClassId {
         self.holders.clear();
         self.holders.extend(holders);
         self.holders.sort_unstable();
         self.holders.dedup();
         let classes = &mut self.placement.classes;
         let class = self.class_ids.get(&self.holders).copied();
-        let class = class.unwrap_or_else(|| {
+        class.unwrap_or_else(|| {
             let class = classes.len() as ClassId;
             self.class_ids.insert(self.holders.clone(), class);
             classes.push(self.holders.clone());
             class
-        });
-        self.placement.segment_classes.push(class);
+        })
     }
 
     pub fn finish(mut self) -> Placement {

@@ -130,6 +130,11 @@ impl RangeSet {
             .is_some_and(|next| next < range.end)
     }
 
+    /// Appends the elements of `other` plus `offset`, under the condition of [`Self::push`].
+    pub fn push_shifted(&mut self, other: &Self, offset: u64) {
+        (other.iter()).for_each(|range| self.push(range.start + offset..range.end + offset));
+    }
+
     /// Returns the elements in `window`.
     pub fn clip(&self, window: Range<u64>) -> Self {
         Self(self.iter_within(window).collect())

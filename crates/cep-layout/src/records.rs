@@ -4,28 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    CellId, Extent, FileId, Hash, NodeId, SegmentId, VersionId, VersionName, intersect_ranges,
-};
-
-/// The identity and totals of a sealed version.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionInfo {
-    pub id: VersionId,
-    pub name: VersionName,
-    pub digest: Hash,
-    /// Cells are cut at the multiples of `1 << cell_shift`.
-    pub cell_shift: u32,
-    pub file_count: u32,
-    pub byte_count: u64,
-}
-
-impl VersionInfo {
-    /// Returns the digest in hexadecimal.
-    pub fn format_digest(&self) -> String {
-        blake3::Hash::from(self.digest).to_string()
-    }
-}
+use crate::{CellId, Extent, FileId, Hash, NodeId, SegmentId, intersect_ranges};
 
 /// One file of a version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +43,7 @@ pub struct RecordCursor {
     pub segment: SegmentId,
 }
 
-/// Records in ascending order of ID.
+/// Records in ascending order of their files.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordPage {
     pub files: Vec<FileRecord>,

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::error::check_limit;
 use crate::limits::*;
 use crate::{
-    CellId, Extent, FileId, FileRecord, LayoutError, RangeSet, SegmentId, SegmentRecord, Selection,
-    VersionInfo, validate_file_name,
+    CellId, Extent, FileId, FileRecord, LayoutError, Lineage, RangeSet, SegmentId, SegmentRecord,
+    Selection, VersionInfo, validate_file_name,
 };
 
 type Fields = (VersionInfo, Selection, Vec<FileRecord>, Vec<SegmentRecord>);
@@ -28,6 +28,8 @@ pub struct RequestLayout {
     packed_starts: Vec<u64>,
     /// The selected bytes of each segment.
     selected_extents: Vec<Extent>,
+    /// The indexes of the segments in the order of their files. Empty if that is the order of their IDs.
+    file_order: Vec<u32>,
 }
 
 impl RequestLayout {
@@ -55,8 +57,13 @@ impl RequestLayout {
             segments,
             packed_starts,
             selected_extents: Vec::new(),
+            file_order: Vec::new(),
         };
         layout.check_segments()?;
+        if !layout.segments.is_sorted_by_key(|segment| segment.file) {
+            layout.file_order = (0..layout.segments.len() as u32).collect();
+            (layout.file_order).sort_by_key(|&index| layout.segments[index as usize].file);
+        }
         let select = |segment: &SegmentRecord| match layout.selection.get_extent(segment.file) {
             Some(extent) => segment.extent.intersect(extent),
             None => Err(LayoutError::UnknownFile(segment.file)),
@@ -76,7 +83,8 @@ impl RequestLayout {
     }
 
     fn check_segments(&self) -> Result<(), LayoutError> {
-        let (mut min_id, mut min_file, mut min_cell) = (0, 0, 0);
+        let (mut min_id, mut min_cell) = (0, 0);
+        let (mut previous_file, mut is_started) = (None, vec![false; self.files.len()]);
         for segment in &self.segments {
             let fail = |reason| {
                 Err(LayoutError::InvalidSegmentRecord {
@@ -84,9 +92,9 @@ impl RequestLayout {
                     reason,
                 })
             };
-            let file = self
-                .get_file(segment.file)
-                .ok_or(LayoutError::UnknownFile(segment.file))?;
+            let index = self.find_file_index(segment.file);
+            let index = index.ok_or(LayoutError::UnknownFile(segment.file))?;
+            let file = &self.files[index];
             let bounds = segment.extent.bounds();
             let span = bounds.end - bounds.start;
             if span == 0 || span > MAX_SEGMENT_BYTES || bounds.end > file.length {
@@ -95,10 +103,15 @@ impl RequestLayout {
             if segment.id as usize >= MAX_SEGMENT_COUNT || segment.first_cell > CellId::MAX / 2 {
                 return fail("its ID or first cell is out of range");
             }
-            if segment.id < min_id || segment.file < min_file || segment.first_cell < min_cell {
+            // Only a child has its files in another order than their segments.
+            let is_file_in_order = match self.version.lineage {
+                Lineage::Child { .. } => previous_file == Some(index) || !is_started[index],
+                _ => previous_file <= Some(index),
+            };
+            if segment.id < min_id || !is_file_in_order || segment.first_cell < min_cell {
                 return fail("its ID, file or first cell is out of order");
             }
-            (min_id, min_file) = (segment.id + 1, segment.file);
+            (min_id, previous_file, is_started[index]) = (segment.id + 1, Some(index), true);
             min_cell = segment
                 .get_cell_grid(self.version.cell_shift)
                 .get_cells()
@@ -122,9 +135,40 @@ impl RequestLayout {
         &self.files
     }
 
-    /// Returns the segments in ascending order of ID.
+    /// Returns the segments in ascending order of ID. Those of one file are consecutive.
     pub fn segments(&self) -> &[SegmentRecord] {
         &self.segments
+    }
+
+    /// Returns whether the order of the segments is that of their files, as without a parent.
+    pub fn has_segments_in_file_order(&self) -> bool {
+        self.file_order.is_empty()
+    }
+
+    /// Iterates over the segments in the order of their files and first bytes.
+    pub fn iter_segments_in_file_order(&self) -> impl Iterator<Item = &SegmentRecord> {
+        let indexes = 0..self.segments.len();
+        indexes.map(|rank| {
+            &self.segments[self
+                .file_order
+                .get(rank)
+                .map_or(rank, |&index| index as usize)]
+        })
+    }
+
+    /// Returns the segments of `file`.
+    pub fn get_file_segments(&self, file: FileId) -> &[SegmentRecord] {
+        let start = if self.has_segments_in_file_order() {
+            self.segments.partition_point(|segment| segment.file < file)
+        } else {
+            let is_before = |&index: &u32| self.segments[index as usize].file < file;
+            let index = self
+                .file_order
+                .get(self.file_order.partition_point(is_before));
+            index.map_or(self.segments.len(), |&index| index as usize)
+        };
+        let later = &self.segments[start..];
+        &later[..later.partition_point(|segment| segment.file == file)]
     }
 
     /// Returns the number of selected bytes.

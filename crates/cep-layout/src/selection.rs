@@ -25,7 +25,7 @@ impl FileRun {
     }
 
     /// Returns the last ID of a run that is not empty.
-    fn get_last(self) -> u64 {
+    pub(crate) fn get_last(self) -> u64 {
         u64::from(self.first) + u64::from(self.count - 1) * u64::from(self.stride)
     }
 }

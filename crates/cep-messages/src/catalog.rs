@@ -123,6 +123,12 @@ pub enum CatalogCall {
     /// Finds the version that `NAME@latest` means now: [`CatalogReply::Sealed`]. All other calls take
     /// names literally, so that a sequence of them never mixes two versions.
     ResolveLatest(VersionName),
+    /// Opens `name` as a child of `parent`, and removes paths of that, without a publication:
+    /// [`CatalogReply::Done`].
+    RemovePaths {
+        name: VersionName,
+        parent: Parent,
+    },
 }
 
 /// The most addresses in [`CatalogCall::SetNodeAddresses`].
@@ -168,6 +174,9 @@ pub enum CatalogReply {
     Draining(DrainId),
     /// `None` if the node has nothing of the version.
     Holding(Option<Holding>),
+    /// In ascending order of their IDs. An empty page is the last.
+    Layers(Vec<VersionInfo>),
+    Segments(RangeSet),
     Batches(BatchPage),
     Copies(CopyReport),
     Ranges(RangeSummary),
@@ -223,7 +232,7 @@ pub struct PathEntry {
     pub length: Option<u64>,
 }
 
-/// Consecutive records in ascending order of their IDs.
+/// Consecutive records in ascending order of their files.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordPage {
     pub version: VersionInfo,
@@ -278,6 +287,8 @@ pub struct VersionSummary {
     pub sealed_at: Option<UnixSeconds>,
     /// Whether `NAME@latest` means this version.
     pub is_latest: bool,
+    /// The version from whose files it has started. That may have been removed since.
+    pub parent: Option<VersionName>,
 }
 
 /// Parts that a publisher hashes and leaves in a node's data directory.
@@ -289,6 +300,26 @@ pub struct PublishRequest {
     /// Describes the published path. A later publication of the same source supersedes this one.
     pub source: String,
     pub part: Option<PartNumber>,
+    pub parent: Option<Parent>,
+}
+
+/// The sealed version from whose files another one starts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent {
+    pub name: VersionName,
+    /// Its files and directories that the other version does not inherit.
+    pub removed_paths: Vec<String>,
+}
+
+/// What the seal of a version with a parent logs besides its layer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChildSeal {
+    /// The parent's IDs of the files that the version removes.
+    pub removed_files: RangeSet,
+    /// The digest and the totals of the whole version.
+    pub digest: Hash,
+    pub file_count: u32,
+    pub byte_count: u64,
 }
 
 /// One run of `cep seal`: random, chosen by its caller.
@@ -313,6 +344,13 @@ pub struct SealOptions {
 pub enum NodeVersion {
     Open,
     Sealed(VersionInfo),
+    /// A sealed layer with segments that no version uses any more.
+    PartlyUnused {
+        layer: VersionInfo,
+        unused_segments: RangeSet,
+        /// Those of them whose pinned copies a user has had deleted.
+        freed_segments: RangeSet,
+    },
     Removed(Removal),
     /// The catalog has no trace of this version: the schedulers have old or empty disks.
     Unknown,
@@ -455,5 +493,22 @@ pub enum CatalogCommand {
         revision: u64,
         digest: Hash,
         time: UnixSeconds,
+    },
+    /// Like [`Self::OpenWithNonce`], for a version with a parent. The paths are removed if the seal includes
+    /// `publication`, or in any case if there is none.
+    OpenChild {
+        name: VersionName,
+        nonce: [u8; 3],
+        parent: Parent,
+        publication: Option<PublicationId>,
+    },
+    /// Like [`Self::CommitSealWithTime`], for a version with a parent. `digest` is that of its layer.
+    CommitChildSeal {
+        version: VersionId,
+        attempt: TaskId,
+        revision: u64,
+        digest: Hash,
+        time: UnixSeconds,
+        child: ChildSeal,
     },
 }

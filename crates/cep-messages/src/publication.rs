@@ -112,6 +112,13 @@ pub struct TaskId {
     pub sequence: u64,
 }
 
+/// The chain of an open version with a parent, and its number of segments so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainEnd {
+    pub chain: VersionId,
+    pub segment_count: u32,
+}
+
 /// The position of a part among a node's current parts of one version.
 pub type PartIndex = u32;
 
@@ -122,6 +129,7 @@ pub enum Task {
     Adopt {
         version: VersionId,
         publication: PublicationId,
+        chain_end: Option<ChainEnd>,
     },
     /// Compares a publication with a sealed version and, if it is identical, durably keeps it as a
     /// replica: [`TaskOutput::Replicated`].
@@ -163,8 +171,8 @@ pub enum Task {
 pub enum TaskOutput {
     Done,
     Adopted(LayoutHash),
-    /// The segments that the node serves of a replica, wholly or in part.
-    Replicated(RangeSet),
+    /// The segments of each layer that the node serves of a replica, wholly or in part.
+    Replicated(Vec<(VersionInfo, RangeSet)>),
     /// The version's remaining publications, and the unconfirmed ones of all versions.
     Publications(BTreeMap<PublicationId, PublicationState>),
     Parts(PartPage),

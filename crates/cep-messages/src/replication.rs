@@ -30,9 +30,17 @@ pub enum ReplicationCall {
     CancelDrain(NodeId, DrainId),
     /// Sums what the catalog places on `node` of the version `name`: `Holding`.
     GetHolding { node: NodeId, name: VersionName },
-    /// Lists the segments from `start` on, or only those of `node`: `Batches`.
+    /// Lists a page of the layers whose IDs follow `after`, or only of those with segments of the version
+    /// `used_by`: `Layers`. The calls below take the ID of a layer as their `version`.
+    ListLayers {
+        used_by: Option<VersionId>,
+        after: Option<VersionId>,
+    },
+    /// Lists the segments from `start` on that any version uses, or only those of the version `used_by`
+    /// and of `node`: `Batches`.
     ListBatches {
         version: VersionId,
+        used_by: Option<VersionId>,
         node: Option<NodeId>,
         start: SegmentId,
     },
@@ -40,6 +48,11 @@ pub enum ReplicationCall {
     GetRecords {
         version: VersionId,
         segments: RangeSet,
+    },
+    /// Finds the segments of the files with `names`: `Segments`.
+    FindSegments {
+        version: VersionId,
+        names: Vec<String>,
     },
     /// Has `node` run `task`: `Copies`.
     RunCopyTask {

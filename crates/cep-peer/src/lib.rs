@@ -11,7 +11,7 @@ mod transfer;
 
 pub use cep_core::worker::{ReportState, StallReason, UnavailableExtent, UnavailableReason};
 pub use cep_layout::{Location, NamedPattern, Pattern, VersionInfo, VersionName};
-pub use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
+pub use cep_messages::catalog::{Parent, PathEntry, SealOptions, VersionSummary};
 pub use cep_messages::publication::PartNumber;
 pub use cep_messages::share::JobName;
 pub use cep_session::agent::{AgentMode, set_agent_command};

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use cep_layout::{NodeId, VersionName};
-use cep_messages::catalog::{CatalogCall, CatalogReply, PublishRequest};
+use cep_messages::catalog::{CatalogCall, CatalogReply, Parent, PublishRequest};
 use cep_messages::publication::PublicationId;
 use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient, wait_unless_stalled};
 use cep_store::holder::{
@@ -23,6 +23,9 @@ const NODE_START_TIMEOUT: Duration = Duration::from_secs(5);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A publisher warns when its own disk operations make no progress for this long.
 const STALL_WARNING_DELAY: Duration = Duration::from_secs(20);
+
+/// The limit of the paths that one publication removes. They are in one entry of the log.
+const MAX_REMOVED_PATH_BYTES: usize = 256 << 10;
 
 /// What to publish, and where.
 #[derive(Clone, Debug)]
@@ -46,6 +49,7 @@ pub struct PublishSummary {
 pub(crate) async fn publish(
     client: &SchedulerClient,
     options: PublishOptions,
+    parent: Option<Parent>,
 ) -> Result<PublishSummary, Error> {
     let PublishOptions {
         name,
@@ -55,6 +59,10 @@ pub(crate) async fn publish(
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
     EpochFile::new(client, directory.root()).load();
+    let parent = match parent {
+        Some(parent) => Some(resolve_parent(client, parent).await?),
+        None => None,
+    };
     let (publication, shared_directory) = (PublicationId(rand::random()), directory.clone());
     let create_marker = move || PublicationMarker::create(&shared_directory, publication);
     let mut marker = run_disk_operation(directory.root(), create_marker).await?;
@@ -65,6 +73,7 @@ pub(crate) async fn publish(
         publication,
         source,
         part,
+        parent: parent.clone(),
     };
     let result = record_publication(client, create_request, directory, source).await;
     let (request, summary) = match result {
@@ -89,6 +98,39 @@ pub(crate) async fn publish(
         return Err(error.into());
     }
     Ok(summary)
+}
+
+/// Opens `name` as a child of `parent`, without the paths that it removes.
+pub(crate) async fn remove_paths(
+    client: &SchedulerClient,
+    name: VersionName,
+    parent: Parent,
+) -> Result<(), Error> {
+    let parent = resolve_parent(client, parent).await?;
+    (client
+        .call_catalog(CatalogCall::RemovePaths { name, parent })
+        .await)
+        .map(drop)
+}
+
+/// Checks the paths of `parent`, and replaces `latest` in its name.
+async fn resolve_parent(client: &SchedulerClient, parent: Parent) -> Result<Parent, Error> {
+    let Parent {
+        name,
+        removed_paths,
+    } = parent;
+    let byte_count: usize = removed_paths.iter().map(|path| path.len() + 1).sum();
+    if byte_count > MAX_REMOVED_PATH_BYTES {
+        return Err(Error::invalid(format_args!(
+            "the paths to remove have {byte_count} bytes, which exceeds the limit of \
+             {MAX_REMOVED_PATH_BYTES} for one publication; remove directories, or repeat the command"
+        )));
+    }
+    let name = cep_session::catalog::resolve_latest(client, &name).await?;
+    Ok(Parent {
+        name,
+        removed_paths,
+    })
 }
 
 /// Hashes the files of `source`, and returns when the log has recorded them. `create_request` takes

@@ -73,6 +73,11 @@ impl Storage {
         }
     }
 
+    /// Adds the regions by which `layout` has grown.
+    pub fn add_regions(&mut self, layout: &Layout) {
+        (self.regions).resize(layout.count_regions(), RegionStorage::default());
+    }
+
     /// Replaces the placement, and returns whether it is another one.
     pub fn set_placement(&mut self, placement: Arc<Placement>) -> bool {
         if Arc::ptr_eq(&self.placement, &placement) {

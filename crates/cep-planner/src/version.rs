@@ -27,6 +27,12 @@ impl Version {
         }
     }
 
+    /// Replaces the manifest by one that continues it. A new placement must follow.
+    pub fn grow(&mut self, manifest: Arc<Manifest>) {
+        self.layout = Layout::new(manifest);
+        self.storage.add_regions(&self.layout);
+    }
+
     pub fn get_replicas(&self, region: RegionId) -> &[Replica] {
         self.storage.get_replicas(&self.layout, region)
     }

@@ -102,6 +102,7 @@ impl Client {
         patterns: Option<Vec<PatternFields>>,
         part: Option<&str>,
         follow_external_links: bool,
+        parent: Option<(String, Vec<String>)>,
     ) -> PyResult<Operation> {
         let client = self.get_client(py)?;
         let options = PublishOptions {
@@ -117,8 +118,15 @@ impl Client {
                 follow_external_links,
             },
         };
+        let parent = match parent {
+            Some((name, removed_paths)) => Some(cep_peer::Parent {
+                name: parse_version(&name)?,
+                removed_paths,
+            }),
+            None => None,
+        };
         Ok(Operation::new(async move {
-            let summary = client.publish(options).await?;
+            let summary = client.publish_with_parent(options, parent).await?;
             Ok((
                 summary.file_count,
                 summary.byte_count,

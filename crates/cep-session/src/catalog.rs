@@ -116,6 +116,23 @@ pub async fn list_versions(client: &SchedulerClient) -> Result<Vec<VersionSummar
     }
 }
 
+/// Returns all layers, or only those with segments of the version `used_by`.
+pub async fn list_layers(
+    client: &SchedulerClient,
+    used_by: Option<VersionId>,
+) -> Result<Vec<VersionInfo>, Error> {
+    let mut layers: Vec<VersionInfo> = Vec::new();
+    loop {
+        let after = layers.last().map(|layer| layer.id);
+        let page =
+            call_catalog!(client, ReplicationCall::ListLayers { used_by, after }.into() => Layers);
+        if page.is_empty() {
+            return Ok(layers);
+        }
+        layers.extend(page);
+    }
+}
+
 /// Returns the children of the directory `path`, or with `is_recursive` all files below it. A file
 /// lists itself.
 pub async fn list_directory(

@@ -47,7 +47,7 @@ impl Version {
         Self {
             index,
             status: Mutex::new(Status {
-                id: Ok(info.id),
+                id: Ok(info.get_catalog_id()),
                 checked_at: Instant::now(),
             }),
             info,
@@ -124,7 +124,7 @@ impl Version {
         let mut status = self.status.lock();
         status.checked_at = Instant::now();
         match answer {
-            Some(Ok(resolution)) => status.id = Ok(resolution.version.id),
+            Some(Ok(resolution)) => status.id = Ok(resolution.version.get_catalog_id()),
             Some(Err(error)) if error.kind() != ErrorKind::Retry => {
                 if status.id.is_ok() {
                     tracing::warn!("cannot serve {} any more: {error}", self.name());

@@ -96,7 +96,10 @@ pub async fn match_glob(
         |entry: &Option<PathEntry>| matches!(entry, Some(PathEntry { length: None, .. }));
     let (directory, entries) = match resolution.entries.iter().position(is_directory) {
         Some(index) => {
-            let (id, directory) = (resolution.version.id, candidates[index].as_str());
+            let (id, directory) = (
+                resolution.version.get_catalog_id(),
+                candidates[index].as_str(),
+            );
             let is_recursive = path[directory.len()..].contains('/');
             (
                 directory,

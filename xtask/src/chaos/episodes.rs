@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use rand::rngs::StdRng;
 
 use super::cluster::Cluster;
-use super::{cache_faults, detector_faults, pinned_copies, revocation};
+use super::{cache_faults, chains, detector_faults, pinned_copies, revocation};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum ScriptedEpisode {
@@ -38,6 +38,8 @@ pub enum ScriptedEpisode {
     Replication,
     /// Reads of one file block, while another version on that holder is requested.
     BlockedFile,
+    /// Versions with a parent are replicated and removed under faults, and then lose their publishers.
+    Chains,
 }
 
 /// Runs `episode`, unless the machine lacks what it needs.
@@ -64,6 +66,7 @@ pub fn run_episode(
         Revocation => revocation::revoke_reader(cluster, rng),
         Drain => pinned_copies::drain_holders(cluster, rng),
         Replication => pinned_copies::replicate_version(cluster, rng),
+        Chains => chains::run_episode(cluster, rng),
         _ => Ok(()),
     }
     .with_context(|| format!("episode {episode:?}"))?;

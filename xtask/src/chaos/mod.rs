@@ -2,6 +2,7 @@
 
 mod agent_faults;
 mod cache_faults;
+mod chains;
 mod cluster;
 mod damage;
 mod detector_faults;

@@ -102,7 +102,7 @@ pub fn replicate_version(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<
 }
 
 /// Returns the holders that store no version of the random load, whose placement must not change.
-fn list_publishers<'a>(cluster: &'a Cluster) -> [&'a Service; 2] {
+pub fn list_publishers<'a>(cluster: &'a Cluster) -> [&'a Service; 2] {
     [&cluster.lone_holder, &cluster.spare_holder]
 }
 
@@ -147,7 +147,7 @@ fn run_with_extents(
 }
 
 /// Repeats each of `commands` until it succeeds, concurrently, while sources or targets fail.
-fn run_under_faults(
+pub fn run_under_faults(
     cluster: &Cluster,
     role: &str,
     commands: &[Vec<&str>],
@@ -175,16 +175,17 @@ fn run_under_faults(
 }
 
 /// Requests `version` while `lost` are down. The other nodes restart without their caches first.
-fn read_without_nodes(
+pub fn read_without_nodes(
     cluster: &Cluster,
     version: &Arc<Version>,
     kind: &str,
     lost: &[&Service],
 ) -> anyhow::Result<()> {
     let mut covered = Version::clone(version);
-    covered
-        .holders
-        .insert("remaining-copies".into(), vec![vec![0, VERSION_BYTES]]);
+    covered.holders.insert(
+        "remaining-copies".into(),
+        vec![vec![0, version.get_byte_count()]],
+    );
     cluster.recorder.record(Event::Version(covered));
     let mut faults = Vec::new();
     for node in list_nodes(cluster) {

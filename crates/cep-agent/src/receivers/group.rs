@@ -197,7 +197,7 @@ impl GroupReceiver {
         let (server, address) = relay.unzip();
         let registration = Registration::Agent(AgentRegistration {
             id: group.peer.0,
-            version: layout.version().id,
+            version: layout.version().get_catalog_id(),
             selection: layout.selection().clone(),
             address,
             job: oldest.job.clone(),

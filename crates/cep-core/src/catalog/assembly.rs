@@ -57,13 +57,14 @@ pub struct Assembly {
 impl Assembly {
     /// Cuts the parts into segments. Fails on gaps, conflicting lengths and unexpected totals.
     pub fn new(inventories: Vec<Inventory>, options: SealOptions) -> Result<Self, SealError> {
-        Self::with_order(inventories, options, PartOrder::Canonical)
+        Self::with_order(inventories, Some(options), PartOrder::Canonical)
     }
 
-    /// Like [`Self::new`], in any `order`.
+    /// Like [`Self::new`], in any `order`. Without `options`, the files are only a layer of their
+    /// version, and may have any totals.
     pub fn with_order(
         inventories: Vec<Inventory>,
-        options: SealOptions,
+        options: Option<SealOptions>,
         order: PartOrder,
     ) -> Result<Self, SealError> {
         let contributors = inventories.iter().map(|inventory| Contributor {
@@ -93,10 +94,12 @@ impl Assembly {
             is_valid &= result.map_err(|text| error.add_problem(text)).is_ok();
         }
         error.into_result()?;
-        if file_count == 0 {
-            return Err(SealError::from_problem("no file has been published"));
+        if let Some(options) = options {
+            if file_count == 0 {
+                return Err(SealError::from_problem("no file has been published"));
+            }
+            SealError::check_totals(file_count, byte_count, options)?;
         }
-        SealError::check_totals(file_count, byte_count, options)?;
         Ok(assembly)
     }
 

@@ -1,8 +1,8 @@
-//! The reads of a sealed version that drains, replications and scrubs need.
+//! The reads of a layer that drains, replications and scrubs need.
 
 use std::collections::BTreeMap;
 
-use cep_layout::{NodeId, RangeSet, SegmentId};
+use cep_layout::{FileTable, NodeId, RangeSet, SegmentId};
 use cep_messages::admin::FileRange;
 use cep_messages::replication::{
     BatchPage, Holding, RangeSummary, SegmentBatch, SegmentKeys, get_key_segments,
@@ -92,8 +92,25 @@ impl SealedVersion {
         summary
     }
 
-    /// Iterates over the segments from `start` on, or only over those that are placed on `node`.
-    pub(super) fn iter_segments(
+    /// Returns the size of `segments`, which must exist.
+    pub fn count_bytes(&self, segments: &RangeSet) -> u64 {
+        let get_extent = |segment| self.manifest.get_segment_extent(segment as SegmentId);
+        (segments.iter().flatten())
+            .map(|segment| get_extent(segment).byte_count())
+            .sum()
+    }
+
+    /// Returns the segments of those files with `names` that exist.
+    pub fn find_segments(&self, names: &[String]) -> RangeSet {
+        let files = names
+            .iter()
+            .filter_map(|name| self.manifest.find_file(name));
+        let runs = files.map(|file| self.manifest.get_file_segments(file));
+        runs.map(|run| run.start.into()..run.end.into()).collect()
+    }
+
+    /// Iterates over the used segments from `start` on, or only over those that are placed on `node`.
+    pub fn iter_segments(
         &self,
         node: Option<NodeId>,
         start: SegmentId,
@@ -101,7 +118,9 @@ impl SealedVersion {
         let is_selected = |holders: &Vec<NodeId>| node.is_none_or(|node| holders.contains(&node));
         let is_selected: Vec<bool> = self.placement.classes().iter().map(is_selected).collect();
         let classes = self.placement.segment_classes();
-        (start..self.manifest.segment_count())
+        let later = RangeSet::from(start.into()..self.manifest.segment_count().max(start).into());
+        (later.subtract(&self.unused_segments).into_iter().flatten())
+            .map(|segment| segment as SegmentId)
             .filter(move |&segment| is_selected[classes[segment as usize] as usize])
     }
 }

@@ -3,14 +3,16 @@
 use std::ops::Bound;
 
 use cep_layout::{
-    FileId, NodeId, RangeSet, RecordCursor, SegmentId, Selection, SelectionItem, VersionName,
+    FileId, FileTable, NodeId, RangeSet, RecordCursor, SegmentId, Selection, SelectionItem,
+    VersionId, VersionInfo, VersionName,
 };
 use cep_messages::catalog::{
     DirectoryPage, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution, VersionSummary,
 };
 use cep_messages::session::CallError;
 
-use super::{Catalog, SealedVersion};
+use super::view::Files;
+use super::{Catalog, SealedVersion, VersionView};
 
 /// A page ends with the record or entry that exceeds this size.
 const PAGE_BYTES: usize = 512 << 10;
@@ -32,7 +34,8 @@ impl Catalog {
             });
             VersionSummary {
                 name: name.clone(),
-                sealed: sealed.map(|sealed| sealed.info.clone()),
+                sealed: self.get_view(version).map(|view| view.info),
+                parent: self.get_parent_name(version).cloned(),
                 node_count: sealed.map_or(open_node_count, |sealed| {
                     sealed.placement.list_holders().len()
                 }),
@@ -42,36 +45,35 @@ impl Catalog {
         });
         summaries.collect()
     }
+
+    /// Returns a page of the layers whose IDs follow `after`, or only of those that the version `used_by` uses.
+    pub fn list_layers(
+        &self,
+        used_by: Option<VersionId>,
+        after: Option<VersionId>,
+    ) -> Result<Vec<VersionInfo>, CallError> {
+        let Some(version) = used_by else {
+            let later = self.sealed.range((
+                after.map_or(Bound::Unbounded, Bound::Excluded),
+                Bound::Unbounded,
+            ));
+            return Ok(later
+                .take(VERSIONS_PER_PAGE)
+                .map(|(_, layer)| layer.info.clone())
+                .collect());
+        };
+        let layers = self
+            .list_version_layers(version)?
+            .into_iter()
+            .map(|layer| layer.info);
+        let mut later = Vec::from_iter(layers.filter(|layer| Some(layer.id) > after));
+        later.sort_unstable_by_key(|layer| layer.id);
+        later.truncate(VERSIONS_PER_PAGE);
+        Ok(later)
+    }
 }
 
 impl SealedVersion {
-    /// Looks up `paths`. The records in the result have no addresses yet.
-    pub fn resolve_paths(&self, paths: &[String]) -> Result<Resolution, CallError> {
-        if paths.len() > MAX_RESOLVED_PATH_COUNT {
-            return Err(CallError::Invalid(format!(
-                "{} paths in one call exceed the limit of {MAX_RESOLVED_PATH_COUNT}",
-                paths.len()
-            )));
-        }
-        let entries: Vec<_> = paths.iter().map(|path| self.find_entry(path)).collect();
-        let items = entries.iter().flatten();
-        let items = items.map(|entry| SelectionItem::new(entry.files.clone(), None));
-        let records = Selection::new(items).ok().and_then(|selection| {
-            let page = self.get_page(&selection, RecordCursor::default(), INLINE_RECORD_BYTES);
-            page.next.is_none().then_some(page)
-        });
-        Ok(Resolution {
-            version: self.info.clone(),
-            entries,
-            records,
-        })
-    }
-
-    /// Returns a page of the records that `selection` touches, without addresses.
-    pub fn list_records(&self, selection: &Selection, start: RecordCursor) -> RecordPage {
-        self.get_page(selection, start, PAGE_BYTES)
-    }
-
     /// Returns a page of the segments that are placed on `node`, with the records of their files.
     pub fn list_node_records(&self, node: NodeId, start: SegmentId) -> RecordPage {
         self.collect_records(self.iter_segments(Some(node), start))
@@ -104,15 +106,35 @@ impl SealedVersion {
         }
         page
     }
+}
 
-    /// Returns a page with the record of `segment`, if it exists.
-    pub fn get_segment_page(&self, segment: SegmentId) -> RecordPage {
-        let mut page = RecordPage::new(self.info.clone());
-        if segment < self.manifest.segment_count() {
-            let record = self.manifest.get_segment_record(segment, &self.placement);
-            page.segments.push(record);
+impl VersionView {
+    /// Looks up `paths`. The records in the result have no addresses yet.
+    pub fn resolve_paths(&self, paths: &[String]) -> Result<Resolution, CallError> {
+        if paths.len() > MAX_RESOLVED_PATH_COUNT {
+            return Err(CallError::Invalid(format!(
+                "{} paths in one call exceed the limit of {MAX_RESOLVED_PATH_COUNT}",
+                paths.len()
+            )));
         }
-        page
+        let table = self.get_files();
+        let entries: Vec<_> = paths.iter().map(|path| table.find_entry(path)).collect();
+        let items = entries.iter().flatten();
+        let items = items.map(|entry| SelectionItem::new(entry.files.clone(), None));
+        let records = Selection::new(items).ok().and_then(|selection| {
+            let page = self.get_page(&selection, RecordCursor::default(), INLINE_RECORD_BYTES);
+            page.next.is_none().then_some(page)
+        });
+        Ok(Resolution {
+            version: self.info.clone(),
+            entries,
+            records,
+        })
+    }
+
+    /// Returns a page of the records that `selection` touches, without addresses.
+    pub fn list_records(&self, selection: &Selection, start: RecordCursor) -> RecordPage {
+        self.get_page(selection, start, PAGE_BYTES)
     }
 
     /// Returns a page of the children of `path`, or with `is_recursive` of all files below it.
@@ -122,7 +144,8 @@ impl SealedVersion {
         is_recursive: bool,
         start: FileId,
     ) -> Result<DirectoryPage, CallError> {
-        let entry = self.find_entry(path).ok_or_else(|| {
+        let table = self.get_files();
+        let entry = table.find_entry(path).ok_or_else(|| {
             CallError::NotFound(format!(
                 "{path:?} does not exist in version {}",
                 self.info.name
@@ -130,16 +153,18 @@ impl SealedVersion {
         })?;
         if is_recursive || entry.length.is_some() {
             let files = entry.files.start.max(start)..entry.files.end;
-            return Ok(collect_page(files.map(|file| self.describe_file(file))));
+            return Ok(collect_page(files.map(|file| table.describe_file(file))));
         }
-        let children = self.manifest.list_directory(path, start);
+        let children = table.list_directory(path, start);
         Ok(collect_page(
-            children.map(|(path, entry)| self.describe_entry(path, entry)),
+            children.map(|(path, entry)| table.describe_entry(path, entry)),
         ))
     }
+}
 
+impl Files<'_> {
     fn find_entry(&self, path: &str) -> Option<PathEntry> {
-        let entry = self.manifest.resolve_path(path)?;
+        let entry = self.resolve_path(path)?;
         Some(self.describe_entry(cep_layout::trim_path(path), entry))
     }
 
@@ -155,27 +180,10 @@ impl SealedVersion {
     }
 
     fn describe_file(&self, file: FileId) -> PathEntry {
-        let record = self.manifest.get_file_record(file);
         PathEntry {
-            path: record.name,
+            path: self.get_file_name(file).to_owned(),
             files: file..file + 1,
-            length: Some(record.length),
-        }
-    }
-
-    fn get_page(&self, selection: &Selection, start: RecordCursor, max_bytes: usize) -> RecordPage {
-        let cep_layout::RecordPage {
-            files,
-            segments,
-            next,
-        } = self
-            .manifest
-            .list_records(&self.placement, selection, start, max_bytes);
-        RecordPage {
-            files,
-            segments,
-            next,
-            ..RecordPage::new(self.info.clone())
+            length: Some(self.get_file_length(file)),
         }
     }
 }

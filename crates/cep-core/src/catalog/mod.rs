@@ -3,9 +3,15 @@
 //! A version is *open* while nodes publish parts. The catalog then knows only which nodes have
 //! publications. A seal uploads the manifest in chunks, which stay invisible until one small
 //! command commits the digest. All large values are shared, so a clone for a snapshot is cheap.
+//!
+//! Each seal stores a *layer* ([`SealedVersion`]) with the files that were published into it. Nodes, pinned
+//! copies and the status go by layers, which have each segment once. Readers go by a [`VersionView`].
 
 mod assembly;
 mod batches;
+#[cfg(test)]
+mod chain_tests;
+mod chains;
 mod changes;
 mod format_1;
 mod format_2;
@@ -15,12 +21,14 @@ mod inventory;
 mod listing;
 mod open;
 mod pinned;
+mod removal;
 mod runs;
 mod seal_error;
 mod seal_order;
 mod seals;
 #[cfg(test)]
 mod tests;
+mod view;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,14 +37,16 @@ use cep_layout::{
     Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName,
 };
 use cep_messages::catalog::{
-    CatalogCommand, CatalogReply, NodeVersion, PublishRequest, Removal, SealId,
+    CatalogCommand, CatalogReply, ChildSeal, NodeVersion, PublishRequest, Removal, SealId,
 };
 use cep_messages::publication::{PublicationId, TaskId};
-use cep_messages::replication::{DrainId, PinnedTotals};
+use cep_messages::replication::DrainId;
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 pub use assembly::Assembly;
+use chains::ChainTable;
+pub use chains::{OpenChild, SharedChain};
 use changes::RecentChanges;
 pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
@@ -49,23 +59,33 @@ pub use runs::{NodeRuns, PublicationRun};
 pub use seal_error::SealError;
 use seal_order::{SealOrder, SealStamp};
 use seals::SealTable;
+pub use view::VersionView;
 
 /// The limit of the open and sealed versions of a cluster.
 pub const MAX_VERSION_COUNT: usize = 65_536;
-/// The number of removals whose repetition is recognized.
-const RECENT_REMOVAL_COUNT: usize = 256;
 
-/// An immutable version and its current holders.
+/// A layer, and its current holders. It is the whole of a version without a parent, and keeps the name
+/// of its version for as long as any other uses its segments.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SealedVersion {
     pub info: VersionInfo,
     pub manifest: Arc<Manifest>,
     /// Replaced whenever a replica is added.
     pub placement: Arc<Placement>,
+    /// The segments that no version uses any more. Their copies count for nothing.
+    #[serde(skip)]
+    pub unused_segments: Arc<RangeSet>,
+}
+
+impl SealedVersion {
+    fn list_all_segments(&self) -> RangeSet {
+        (0..self.manifest.segment_count().into()).into()
+    }
 }
 
 /// The state machine. See the module documentation.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Catalog {
     ids: BTreeMap<VersionName, VersionId>,
     open: BTreeMap<VersionId, Arc<OpenVersion>>,
@@ -79,8 +99,23 @@ pub struct Catalog {
     removals: BTreeMap<VersionId, Removal>,
     seals: SealTable,
     seal_order: SealOrder,
+    chains: ChainTable,
     #[serde(skip)]
     changes: RecentChanges,
+}
+
+impl Serialize for Catalog {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Catalog {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut catalog = Self::deserialize(deserializer)?;
+        catalog.derive_chains().map_err(serde::de::Error::custom)?;
+        Ok(catalog)
+    }
 }
 
 impl Catalog {
@@ -95,9 +130,17 @@ impl Catalog {
                 return self.open_version(log_index, VersionId(log_index), name);
             }
             CatalogCommand::OpenWithNonce { name, nonce } => {
-                let id = (nonce.into_iter())
-                    .fold(log_index, |id, byte| id << u8::BITS | u64::from(byte));
-                return self.open_version(log_index, VersionId(id), name);
+                self.check_parent(&name, None)?;
+                return self.open_version(log_index, create_version_id(log_index, nonce), name);
+            }
+            CatalogCommand::OpenChild {
+                name,
+                nonce,
+                parent,
+                publication,
+            } => {
+                let id = create_version_id(log_index, nonce);
+                return self.open_child(log_index, id, name, &parent, publication);
             }
             CatalogCommand::StartPublication {
                 version,
@@ -189,7 +232,7 @@ impl Catalog {
                 revision,
                 digest,
             } => {
-                let info = self.commit_seal(version, attempt, revision, digest, None)?;
+                let info = self.commit_seal(version, attempt, revision, digest, None, None)?;
                 return Ok(CatalogReply::Sealed(info));
             }
             CatalogCommand::CommitSealWithTime {
@@ -200,7 +243,20 @@ impl Catalog {
                 time,
             } => {
                 let stamp = Some(SealStamp { log_index, time });
-                let info = self.commit_seal(version, attempt, revision, digest, stamp)?;
+                let info = self.commit_seal(version, attempt, revision, digest, stamp, None)?;
+                return Ok(CatalogReply::Sealed(info));
+            }
+            CatalogCommand::CommitChildSeal {
+                version,
+                attempt,
+                revision,
+                digest,
+                time,
+                child,
+            } => {
+                let stamp = Some(SealStamp { log_index, time });
+                let info =
+                    self.commit_seal(version, attempt, revision, digest, stamp, Some(child))?;
                 return Ok(CatalogReply::Sealed(info));
             }
             CatalogCommand::AddReplica {
@@ -212,7 +268,6 @@ impl Catalog {
                 self.add_holder(version, node, &segments)?;
             }
             CatalogCommand::Remove { name, nonce } => {
-                self.check_not_pinned(&name)?;
                 return self
                     .remove_version(&name, nonce, false)
                     .map(CatalogReply::Removed);
@@ -263,37 +318,15 @@ impl Catalog {
         })
     }
 
-    /// Returns the sealed version `name`, or an error that says why there is none.
-    pub fn find_sealed(&self, name: &VersionName) -> Result<&SealedVersion, CallError> {
-        if self.removed_digests.contains_key(name) {
-            let state = if self.ids.contains_key(name) {
-                ", and is not sealed again yet"
-            } else {
-                ""
-            };
-            return Err(CallError::VersionRemoved(format!(
-                "version {name} was removed{state}"
-            )));
-        }
-        self.get_sealed(self.find_version(name)?).ok_or_else(|| {
-            CallError::NotFound(format!(
-                "version {name} is not sealed; run `cep seal {name}`"
-            ))
-        })
-    }
-
-    /// Returns `version` if it is sealed.
+    /// Returns the layer `version`, if it exists.
     pub fn get_sealed(&self, version: VersionId) -> Option<&SealedVersion> {
         self.sealed.get(&version)
     }
 
-    /// Returns `version` if it is sealed, and an error otherwise.
+    /// Returns the layer `version` if it exists, and an error otherwise.
     pub fn require_sealed(&self, version: VersionId) -> Result<&SealedVersion, CallError> {
-        self.get_sealed(version).ok_or_else(|| {
-            CallError::NotFound(format!(
-                "version with ID {version} is not sealed or was removed"
-            ))
-        })
+        self.get_sealed(version)
+            .ok_or_else(|| describe_unsealed_version(version))
     }
 
     /// Returns `version` if it is open.
@@ -332,7 +365,8 @@ impl Catalog {
         publications
     }
 
-    /// Iterates over the sealed versions in ID order.
+    /// Iterates over the layers in ID order. Those of their segments that are not unused are all the
+    /// bytes of the cluster, each once.
     pub fn iter_sealed(&self) -> impl Iterator<Item = &SealedVersion> {
         self.sealed.values()
     }
@@ -345,12 +379,21 @@ impl Catalog {
         sealed_name: Option<&VersionName>,
     ) -> NodeVersion {
         if let Some(sealed) = self.sealed.get(&version) {
-            NodeVersion::Sealed(sealed.info.clone())
+            let layer = sealed.info.clone();
+            if sealed.unused_segments.is_empty() {
+                return NodeVersion::Sealed(layer);
+            }
+            let freed_segments = self.chains.freed_segments.get(&version);
+            NodeVersion::PartlyUnused {
+                layer,
+                unused_segments: RangeSet::clone(&sealed.unused_segments),
+                freed_segments: freed_segments.map_or_else(RangeSet::new, |it| RangeSet::clone(it)),
+            }
         } else if self.open.contains_key(&version) {
             NodeVersion::Open
         } else if let Some(removal) = self.removals.get(&version) {
             NodeVersion::Removed(removal.clone())
-        } else if sealed_name.is_some_and(|name| self.find_sealed(name).is_ok()) {
+        } else if sealed_name.is_some_and(|name| self.find_view(name).is_ok()) {
             NodeVersion::Replaced
         } else {
             NodeVersion::Unknown
@@ -415,8 +458,8 @@ impl Catalog {
         name: VersionName,
     ) -> Result<CatalogReply, CallError> {
         if let Some(&version) = self.ids.get(&name) {
-            if let Some(sealed) = self.get_sealed(version) {
-                return Ok(CatalogReply::Sealed(sealed.info.clone()));
+            if let Some(view) = self.get_view(version) {
+                return Ok(CatalogReply::Sealed(view.info));
             }
             self.get_open_mut(version)?.revision = log_index;
             return Ok(CatalogReply::Opened(version));
@@ -440,9 +483,16 @@ impl Catalog {
         revision: u64,
         digest: Hash,
         stamp: Option<SealStamp>,
+        child: Option<ChildSeal>,
     ) -> Result<VersionInfo, CallError> {
-        if let Some(sealed) = self.get_sealed(version) {
-            return Ok(sealed.info.clone());
+        if let Some(view) = self.get_view(version) {
+            return Ok(view.info);
+        }
+        let parent = self
+            .find_open_child(version)
+            .map(|(chain, child)| (child.root, chain.get_layer_id(child.parent)));
+        if parent.is_some() != child.is_some() {
+            return Err(describe_closed_version(version));
         }
         let open = self.get_open_mut(version)?;
         let name = open.name.clone();
@@ -450,21 +500,31 @@ impl Catalog {
             manifest,
             placement,
         } = open.take_content(attempt, revision, digest)?;
-        self.check_name_reuse(&name, &digest)?;
+        self.check_name_reuse(&name, &child.as_ref().map_or(digest, |child| child.digest))?;
+        let mut layer = manifest.get_version_info(version, name.clone());
+        let mut info = layer.clone();
+        if let Some(child) = child {
+            (info, layer.lineage) = self.add_member(version, name.clone(), &manifest, child)?;
+        }
         self.removed_digests.remove(&name);
         self.open.remove(&version);
         self.seals.close_version(version);
-        let info = manifest.get_version_info(version, name);
         self.seal_order.insert(&info, stamp);
-        self.sealed.insert(
-            version,
-            SealedVersion {
-                info: info.clone(),
-                manifest,
-                placement,
-            },
-        );
+        let sealed = SealedVersion {
+            info: layer,
+            manifest,
+            placement,
+            unused_segments: Arc::default(),
+        };
+        self.sealed.insert(version, sealed);
         self.record_change(version);
+        match parent {
+            // The open version may have been the last user of the files that it replaces.
+            Some((root, parent)) if !self.has_view(parent) => {
+                self.release_segments(Some(root), self.list_unused_segments(root, None), false);
+            }
+            _ => self.derive_placement(version),
+        }
         Ok(info)
     }
 
@@ -477,43 +537,22 @@ impl Catalog {
         let mut sealed = self.require_sealed(version)?.clone();
         sealed.placement = Arc::new(sealed.placement.add_holder(node, segments));
         self.sealed.insert(version, sealed);
+        self.derive_placement(version);
         self.record_change(version);
         Ok(())
     }
+}
 
-    fn remove_version(
-        &mut self,
-        name: &VersionName,
-        nonce: u64,
-        deletes_pinned_copies: bool,
-    ) -> Result<PinnedTotals, CallError> {
-        if self.recent_removals.contains(&nonce) {
-            return Ok(PinnedTotals::default());
-        }
-        let version = self.find_version(name)?;
-        let pinned = self.sum_pinned(version);
-        let copies = (version, NodeId(0))..=(version, NodeId(u64::MAX));
-        self.pinned.extract_if(copies, |_, _| true).for_each(drop);
-        self.ids.remove(name);
-        self.open.remove(&version);
-        self.seals.close_version(version);
-        let sealed = self.sealed.remove(&version).map(|sealed| sealed.info);
-        if let Some(info) = &sealed {
-            self.removed_digests.insert(name.clone(), info.digest);
-            self.seal_order.remove(info);
-        }
-        let removal = Removal {
-            sealed,
-            deletes_pinned_copies,
-        };
-        self.removals.insert(version, removal);
-        if self.recent_removals.len() == RECENT_REMOVAL_COUNT {
-            self.recent_removals.pop_front();
-        }
-        self.recent_removals.push_back(nonce);
-        self.record_change(version);
-        Ok(pinned)
-    }
+/// Log indexes repeat after a restore, so an ID also has a random `nonce`.
+fn create_version_id(log_index: u64, nonce: [u8; 3]) -> VersionId {
+    let id = (nonce.into_iter()).fold(log_index, |id, byte| id << u8::BITS | u64::from(byte));
+    VersionId(id).get_root()
+}
+
+fn describe_unsealed_version(version: VersionId) -> CallError {
+    CallError::NotFound(format!(
+        "version with ID {version} is not sealed or was removed"
+    ))
 }
 
 fn describe_closed_version(version: VersionId) -> CallError {

@@ -3,20 +3,31 @@
 //! A draining node has no part of an open version, and accepts no new data. It still records the
 //! copies that it stores, which no other drain counts, so that its own drain includes them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cep_layout::{NodeId, RangeSet, VersionId, VersionName};
+use cep_layout::{NodeId, RangeSet, VersionId};
 use cep_messages::replication::{DrainId, PinnedTotals};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
-use super::Catalog;
+use super::{Catalog, SealedVersion};
 
 /// The segments of one version of which one node has pinned copies.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct PinnedSegments {
     segments: Arc<RangeSet>,
     byte_count: u64,
+}
+
+impl PinnedSegments {
+    /// Returns the size of those that are among `segments` of their `layer`.
+    fn count_bytes(&self, layer: &SealedVersion, segments: &RangeSet) -> u64 {
+        match self.segments.intersect(segments) {
+            selected if selected == *self.segments => self.byte_count,
+            selected => layer.count_bytes(&selected),
+        }
+    }
 }
 
 impl Catalog {
@@ -36,50 +47,70 @@ impl Catalog {
         }
     }
 
-    /// Returns those of `segments` that are not recorded as pinned on `node`.
+    /// Returns those of `segments` that are neither recorded as pinned on `node` nor freed.
     pub fn subtract_pinned(
         &self,
         version: VersionId,
         node: NodeId,
         segments: &RangeSet,
     ) -> RangeSet {
-        let pinned = self.pinned.get(&(version, node));
-        pinned.map_or_else(
-            || segments.clone(),
-            |pinned| segments.subtract(&pinned.segments),
-        )
+        let pinned = self
+            .pinned
+            .get(&(version, node))
+            .map(|pinned| &pinned.segments);
+        let known = pinned
+            .into_iter()
+            .chain(self.chains.freed_segments.get(&version));
+        known.fold(segments.clone(), |segments, known| segments.subtract(known))
     }
 
-    /// Returns the size of the pinned copies of `version` on `node`.
-    pub fn get_pinned_bytes(&self, version: VersionId, node: NodeId) -> u64 {
-        let pinned = self.pinned.get(&(version, node));
-        pinned.map_or(0, |pinned| pinned.byte_count)
+    /// Returns the size of the pinned copies on `node` of those segments of `layer` that are not unused.
+    pub fn get_pinned_bytes(&self, layer: &SealedVersion, node: NodeId) -> u64 {
+        self.pinned.get(&(layer.info.id, node)).map_or(0, |pinned| {
+            pinned.byte_count
+                - layer.count_bytes(&pinned.segments.intersect(&layer.unused_segments))
+        })
     }
 
-    pub(super) fn sum_pinned(&self, version: VersionId) -> PinnedTotals {
+    pub(super) fn iter_pinned(
+        &self,
+        layer: VersionId,
+    ) -> impl Iterator<Item = (NodeId, &PinnedSegments)> {
         let nodes = self
             .pinned
-            .range((version, NodeId(0))..=(version, NodeId(u64::MAX)));
+            .range((layer, NodeId(0))..=(layer, NodeId(u64::MAX)));
+        nodes.map(|(&(_, node), pinned)| (node, pinned))
+    }
+
+    /// Sums the pinned copies of some segments of each of `layers`.
+    pub(super) fn sum_pinned(&self, layers: &[(VersionId, RangeSet)]) -> PinnedTotals {
+        let (mut nodes, mut byte_count) = (BTreeSet::new(), 0);
+        for (id, segments) in layers {
+            for (node, pinned) in self.iter_pinned(*id) {
+                let selected_bytes = pinned.count_bytes(&self.sealed[id], segments);
+                nodes.extend((selected_bytes > 0).then_some(node));
+                byte_count += selected_bytes;
+            }
+        }
+        let node_count = nodes.len() as u64;
         PinnedTotals {
-            node_count: nodes.clone().count() as u64,
-            byte_count: nodes.map(|(_, pinned)| pinned.byte_count).sum(),
+            node_count,
+            byte_count,
         }
     }
 
-    /// Refuses the unconfirmed removal of a version with pinned copies.
-    pub(super) fn check_not_pinned(&self, name: &VersionName) -> Result<(), CallError> {
-        let totals = self.ids.get(name).map(|&version| self.sum_pinned(version));
-        match totals.filter(|totals| totals.node_count > 0) {
-            None => Ok(()),
-            Some(PinnedTotals {
-                node_count,
-                byte_count,
-            }) => Err(CallError::Invalid(format!(
-                "removing {name} would delete {byte_count} bytes of pinned copies on {node_count} \
-                 of its holders, which may be the only copies of those bytes; pass \
-                 --delete-pinned-copies to confirm"
-            ))),
-        }
+    /// Forgets the pinned copies of `segments` of `layer`.
+    pub(super) fn forget_pinned(&mut self, layer: VersionId, segments: &RangeSet) {
+        let (nodes, layer) = (
+            (layer, NodeId(0))..=(layer, NodeId(u64::MAX)),
+            &self.sealed[&layer],
+        );
+        let emptied = self.pinned.extract_if(nodes, |_, pinned| {
+            pinned.byte_count -= pinned.count_bytes(layer, segments);
+            pinned.segments = Arc::new(pinned.segments.subtract(segments));
+            pinned.segments.is_empty()
+        });
+        emptied.for_each(drop);
     }
 
     pub(super) fn start_drain(
@@ -115,9 +146,7 @@ impl Catalog {
         if added.is_empty() {
             return Ok(());
         }
-        let manifest = &self.require_sealed(version)?.manifest;
-        let count_bytes = |segment| manifest.get_segment_extent(segment as u32).byte_count();
-        let added_bytes: u64 = added.iter().flatten().map(count_bytes).sum();
+        let added_bytes = self.require_sealed(version)?.count_bytes(&added);
         let pinned = self.pinned.entry((version, node)).or_default();
         pinned.segments = Arc::new(pinned.segments.union(&added));
         pinned.byte_count += added_bytes;

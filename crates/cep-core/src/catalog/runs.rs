@@ -40,6 +40,8 @@ pub struct NodeRuns(pub(super) BTreeMap<String, Vec<PublicationRun>>);
 /// What the runs of a node contribute to a seal.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct RunSummary<'a> {
+    /// The last confirmed publication of each source.
+    pub publications: Vec<PublicationId>,
     /// The numbers of the confirmed publications.
     pub parts: Vec<PartNumber>,
     /// The sources whose last successful publication the node may lack or cannot confirm, as with an
@@ -117,6 +119,7 @@ impl NodeRuns {
             for run in runs.iter().rev() {
                 match states.get(&run.id) {
                     Some(PublicationState::Confirmed | PublicationState::Replaced) => {
+                        summary.publications.push(run.id);
                         summary.parts.extend(run.part);
                         break;
                     }

@@ -43,7 +43,7 @@ impl SealError {
         error.into_result()
     }
 
-    pub(super) fn from_problem(problem: impl fmt::Display) -> Self {
+    pub fn from_problem(problem: impl fmt::Display) -> Self {
         Self {
             problems: vec![problem.to_string()],
             omitted_count: 0,

@@ -12,7 +12,7 @@ use cep_messages::log::UnixSeconds;
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, SealedVersion};
+use super::{Catalog, SealedVersion, VersionView};
 
 /// When a version was sealed.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -39,16 +39,21 @@ impl SealOrder {
     }
 
     pub(super) fn insert(&mut self, version: &VersionInfo, stamp: Option<SealStamp>) {
-        self.stamps.extend(stamp.map(|stamp| (version.id, stamp)));
+        self.stamps
+            .extend(stamp.map(|stamp| (version.get_catalog_id(), stamp)));
         let versions = self.datasets.entry(version.name.get_dataset().to_owned());
-        (versions.or_default()).insert((stamp.map(|stamp| stamp.log_index), version.id));
+        (versions.or_default())
+            .insert((stamp.map(|stamp| stamp.log_index), version.get_catalog_id()));
     }
 
     pub(super) fn remove(&mut self, version: &VersionInfo) {
-        let log_index = self.stamps.remove(&version.id).map(|stamp| stamp.log_index);
+        let log_index = self
+            .stamps
+            .remove(&version.get_catalog_id())
+            .map(|stamp| stamp.log_index);
         let dataset = version.name.get_dataset();
         if let Some(versions) = self.datasets.get_mut(dataset) {
-            versions.remove(&(log_index, version.id));
+            versions.remove(&(log_index, version.get_catalog_id()));
             if versions.is_empty() {
                 self.datasets.remove(dataset);
             }
@@ -61,13 +66,13 @@ impl SealOrder {
 }
 
 impl Catalog {
-    /// Like [`Self::find_sealed`], but `NAME@latest` is the most recently sealed version of `NAME`.
-    pub fn resolve_latest(&self, name: &VersionName) -> Result<&SealedVersion, CallError> {
+    /// Like [`Self::find_view`], but `NAME@latest` is the most recently sealed version of `NAME`.
+    pub fn resolve_latest(&self, name: &VersionName) -> Result<VersionView, CallError> {
         if !name.is_latest() || self.ids.contains_key(name) {
-            return self.find_sealed(name);
+            return self.find_view(name);
         }
         let dataset = name.get_dataset();
-        self.require_sealed(self.find_latest_id(dataset).ok_or_else(|| {
+        self.require_view(self.find_latest_id(dataset).ok_or_else(|| {
             CallError::NotFound(format!(
                 "version {name} does not exist: {dataset} has no sealed version"
             ))

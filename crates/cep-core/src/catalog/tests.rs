@@ -100,7 +100,8 @@ impl Log {
     fn seal(&mut self, content: &SealedContent) -> Result<SealedVersion, CallError> {
         let commit = self.upload(content, ATTEMPT);
         self.apply(commit)?;
-        self.catalog.find_sealed(&get_name()).cloned()
+        let version = self.catalog.find_view(&get_name())?.info.id;
+        self.catalog.require_sealed(version).cloned()
     }
 
     fn remove(&mut self, nonce: u64) -> Result<CatalogReply, CallError> {
@@ -130,13 +131,13 @@ fn manifest_is_invisible_until_the_latest_attempt_commits() {
         },
     );
     assert_error(log.apply(stale_commit), "another seal");
-    assert_error(log.catalog.find_sealed(&get_name()), "not sealed");
+    assert_error(log.catalog.find_view(&get_name()), "not sealed");
 
     log.apply(commit.clone()).unwrap();
     log.apply(commit).unwrap();
 
     assert_eq!(
-        log.catalog.find_sealed(&get_name()).unwrap().info.digest,
+        log.catalog.find_view(&get_name()).unwrap().info.digest,
         content.manifest.digest()
     );
     assert_eq!(log.catalog.get_generation(), 1);
@@ -213,6 +214,7 @@ fn pages_list_every_record_and_entry_once() {
     let sealed = log.catalog.get_sealed(version).unwrap();
     let selection = Selection::new([SelectionItem::new(0..FILE_COUNT, None)]).unwrap();
 
+    let view = log.catalog.find_view(&get_name()).unwrap();
     let check_pages = |expected: Range<u32>, get_page: &dyn Fn(RecordCursor) -> _| {
         let get_next = |page: &cep_messages::catalog::RecordPage| page.next.map(get_page);
         let pages: Vec<_> =
@@ -233,15 +235,13 @@ fn pages_list_every_record_and_entry_once() {
                 .eq(expected)
         );
     };
-    check_pages(0..FILE_COUNT, &|start| {
-        sealed.list_records(&selection, start)
-    });
+    check_pages(0..FILE_COUNT, &|start| view.list_records(&selection, start));
     check_pages(1..FILE_COUNT, &|start| {
         sealed.list_node_records(NodeId(9), start.segment)
     });
 
-    let first = sealed.list_directory("store", true, 0).unwrap();
-    let second = sealed
+    let first = view.list_directory("store", true, 0).unwrap();
+    let second = view
         .list_directory("store", true, first.next.unwrap())
         .unwrap();
     assert!(
@@ -252,14 +252,14 @@ fn pages_list_every_record_and_entry_once() {
             .map(|entry| entry.files.start)
             .eq(0..FILE_COUNT)
     );
-    let children = sealed.list_directory("/store/", false, 0).unwrap().entries;
+    let children = view.list_directory("/store/", false, 0).unwrap().entries;
     assert_eq!(
         children.iter().map(|entry| &entry.path).collect::<Vec<_>>(),
         ["store/0", "store/1"]
     );
-    assert_error(sealed.list_directory("absent", false, 0), "does not exist");
+    assert_error(view.list_directory("absent", false, 0), "does not exist");
 
-    let resolution = sealed
+    let resolution = view
         .resolve_paths(&["store/1/05000".into(), "stor".into()])
         .unwrap();
     assert_eq!(resolution.entries[1], None);
@@ -268,8 +268,7 @@ fn pages_list_every_record_and_entry_once() {
         [NodeId(0), NodeId(9)]
     );
     assert!(
-        sealed
-            .resolve_paths(&["store".into()])
+        view.resolve_paths(&["store".into()])
             .unwrap()
             .records
             .is_none()

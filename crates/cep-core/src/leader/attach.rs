@@ -1,8 +1,9 @@
 //! Attaching a session. It reads the replicated state and never writes it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{Location, NodeId, PeerId, VersionId};
+use cep_layout::{Location, NodeId, PeerId, Selection, VersionId};
 use cep_messages::admin::RequestState;
 use cep_messages::log::StoredRegistration;
 use cep_messages::session::{
@@ -172,7 +173,7 @@ impl Leader {
             return Ok(Reply::Cancelled);
         }
         record.check_registration(&stored)?;
-        let kind = create_receiver(state, worker.version)?;
+        let (kind, version, selection) = create_receiver(state, worker.version, worker.selection)?;
         self.insert_session(
             now,
             session_id,
@@ -183,14 +184,8 @@ impl Leader {
         );
         if !worker.is_delegated {
             let share = Share::new(Owner::new(caller, weight), &worker.job);
-            self.planner.add_worker(
-                now,
-                peer,
-                worker.address,
-                worker.version,
-                worker.selection,
-                share,
-            );
+            self.planner
+                .add_worker(now, peer, worker.address, version, selection, share);
             self.start_planning(now, session_id, caller);
         }
         Ok(Reply::Acknowledged { peer })
@@ -206,18 +201,12 @@ impl Leader {
         location: Location,
     ) -> Result<Reply, CallError> {
         let (peer, subject) = (agent.get_peer(), Subject::Agent(agent.id));
-        let kind = create_receiver(state, agent.version)?;
+        let (kind, version, selection) = create_receiver(state, agent.version, agent.selection)?;
         self.check_peer_unused(peer, subject)?;
         self.insert_session(now, session_id, subject, peer, kind, location);
         let share = Share::new(Owner::new(caller, weight), &agent.job);
-        self.planner.add_worker(
-            now,
-            peer,
-            agent.address,
-            agent.version,
-            agent.selection,
-            share,
-        );
+        self.planner
+            .add_worker(now, peer, agent.address, version, selection, share);
         self.start_planning(now, session_id, caller);
         Ok(Reply::Acknowledged { peer })
     }
@@ -280,7 +269,7 @@ impl Leader {
                 return Err(CallError::Invalid(message));
             }
         }
-        let kind = create_receiver(state, version)?;
+        let (kind, version, selection) = create_receiver(state, version, selection)?;
         let peer = derive_stage_peer(holder, stage_id);
         self.check_peer_unused(peer, Subject::Stage { holder, stage_id })?;
         self.insert_session(
@@ -334,12 +323,21 @@ impl Leader {
     }
 }
 
-fn create_receiver(state: &ClusterState, version: VersionId) -> Result<SessionKind, CallError> {
-    state.catalog.require_sealed(version)?;
-    Ok(SessionKind::Receiver {
-        version,
+/// Returns the session of a receiver, with its version and `selection` as the planner numbers them.
+fn create_receiver(
+    state: &ClusterState,
+    catalog_id: VersionId,
+    selection: Arc<Selection>,
+) -> Result<(SessionKind, VersionId, Arc<Selection>), CallError> {
+    let view = state.catalog.require_view(catalog_id)?;
+    let selection = view.convert_selection(selection);
+    let selection = selection.map_err(|error| CallError::Invalid(error.to_string()))?;
+    let kind = SessionKind::Receiver {
+        version: view.info.id,
+        catalog_id,
         has_snapshot: false,
-    })
+    };
+    Ok((kind, view.info.id, selection))
 }
 
 fn find_node<'a>(

@@ -80,7 +80,9 @@ struct Session {
 enum SessionKind {
     /// A worker or a stage. Its progress reports are relative to its first snapshot.
     Receiver {
+        /// The planner's ID, which the versions of a chain share.
         version: VersionId,
+        catalog_id: VersionId,
         has_snapshot: bool,
     },
     Holder(HolderSession),

@@ -30,8 +30,14 @@ pub(super) fn iter_unannounced(
     sealed: &SealedVersion,
     announcements: &Announcements,
 ) -> impl Iterator<Item = NodeId> {
-    let holders = sealed.placement.list_holders().into_iter();
-    holders.filter(|node| {
+    let holders = match sealed.unused_segments.is_empty() {
+        true => sealed.placement.list_holders(),
+        false => (sealed.iter_segments(None, 0))
+            .flat_map(|id| sealed.placement.get_holders(id))
+            .copied()
+            .collect(),
+    };
+    holders.into_iter().filter(|node| {
         (announcements.get(node)).is_none_or(|table| !table.contains(sealed.info.id))
     })
 }
@@ -42,7 +48,8 @@ pub(super) fn combine_announcements<'a>(
     sealed: &'a SealedVersion,
     announcements: &Announcements,
 ) -> VersionCopies<'a> {
-    combine_in_windows(sealed, announcements, WINDOW_SEGMENT_COUNT)
+    let copies = combine_in_windows(sealed, announcements, WINDOW_SEGMENT_COUNT);
+    copies.exclude_segments(&sealed.unused_segments)
 }
 
 pub(super) fn combine_in_windows<'a>(

@@ -112,6 +112,26 @@ impl<'a> VersionCopies<'a> {
         Self { manifest, runs }
     }
 
+    /// Leaves out `segments`, which then count neither as available nor as lost.
+    pub fn exclude_segments(mut self, segments: &RangeSet) -> Self {
+        if segments.is_empty() {
+            return self;
+        }
+        let all_cells = RangeSet::from(0..self.manifest.cell_count().into());
+        let counted = all_cells.subtract(&self.manifest.find_cells(segments));
+        for (cells, copies) in std::mem::take(&mut self.runs) {
+            let parts = counted.iter_within(cells.start.into()..cells.end.into());
+            let mut parts = parts.map(|part| part.start as CellId..part.end as CellId);
+            match copies {
+                Copies::Uniform(counts) => self
+                    .runs
+                    .extend(parts.map(|part| (part, Copies::Uniform(counts)))),
+                Copies::Partial(..) => self.runs.extend(parts.next().map(|_| (cells, copies))),
+            }
+        }
+        self
+    }
+
     /// Returns the availability of the version and, if `demand` is given, its map.
     pub fn count_copies(&self, demand: Option<&[u32]>) -> (Availability, Vec<MapSlice>) {
         let manifest = self.manifest;
@@ -139,6 +159,9 @@ impl<'a> VersionCopies<'a> {
                 minimum = minimum.min((copy_count, cells.start));
             }
             let (live_replica_count, minimum_cell) = minimum;
+            if live_replica_count == u32::MAX {
+                continue;
+            }
             let file = manifest.get_segment_file(manifest.find_cell_segment(minimum_cell));
             map.extend(demand.map(|demand| MapSlice {
                 file: manifest.get_file_name(file).to_owned(),

@@ -28,6 +28,7 @@ pub(super) type SharedSummary = Arc<OnceLock<CopySummary>>;
 
 struct Entry {
     placement: Weak<Placement>,
+    unused_count: u64,
     has_map: bool,
     summary: SharedSummary,
 }
@@ -59,14 +60,17 @@ impl CopyCache {
         let (mut summaries, mut missing) = (Vec::new(), Vec::new());
         for sealed in versions {
             let (id, placement) = (sealed.info.id, Arc::downgrade(&sealed.placement));
+            let unused_count = sealed.unused_segments.count();
             let has_map = observation.demand.contains_key(&id);
             let entry = previous.remove(&id).filter(|entry| {
                 entry.placement.ptr_eq(&placement)
+                    && entry.unused_count == unused_count
                     && entry.has_map >= has_map
                     && !changed.contains(&id)
             });
             let entry = entry.unwrap_or_else(|| Entry {
                 placement,
+                unused_count,
                 has_map,
                 summary: Arc::default(),
             });

@@ -17,14 +17,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cep_layout::{CellId, RequestId};
+use cep_layout::{CellId, RangeSet, RequestId, VersionId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
     MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
 };
 use cep_messages::session::Subject;
 
-use crate::catalog::SealedVersion;
+use crate::catalog::{SealedVersion, VersionView};
 use crate::leader::{Leader, Observation};
 use crate::requests::RequestRecord;
 use crate::state::ClusterState;
@@ -38,6 +38,8 @@ pub struct OverviewDraft {
     overview: Overview,
     /// The record of each entry of `overview.versions`.
     sealed_versions: Vec<SealedVersion>,
+    /// Those that the planner knows only as parts of a chain.
+    chain_layers: BTreeSet<VersionId>,
     /// The ID and the requested bytes of every active request.
     active_requests: Vec<(RequestId, u64)>,
     /// The leader's knowledge, and the copies of each of `sealed_versions`.
@@ -101,6 +103,12 @@ impl OverviewDraft {
         };
         Self {
             overview,
+            chain_layers: (sealed_versions
+                .iter()
+                .take(MAX_VERSION_MAPS)
+                .map(|layer| layer.info.id))
+            .filter(|&id| state.catalog.find_chain(id).is_some())
+            .collect(),
             sealed_versions,
             active_requests,
             observation: None,
@@ -181,6 +189,8 @@ impl OverviewDraft {
             version.lost_ranges.clone_from(&summary.lost_ranges);
             if let Some(demand) = observation.demand.get(&version.id) {
                 version.map.clone_from(&summary.map);
+                let has_own_cells = !self.chain_layers.contains(&version.id);
+                let demand = demand.iter().filter(|_| has_own_cells);
                 for (slice, &request_count) in version.map.iter_mut().zip(demand) {
                     slice.waiting_request_count = request_count;
                 }
@@ -190,17 +200,26 @@ impl OverviewDraft {
     }
 }
 
-/// Returns one page, from `start`, of the cells that the overview counts as unavailable.
+/// Returns one page, from `start`, of the cells of `version` that the overview counts as unavailable.
+/// `layers` has its segments.
 pub fn list_lost_cells(
-    sealed: &SealedVersion,
+    version: &VersionView,
+    layers: &[SealedVersion],
     start: CellId,
     observation: &Observation,
     leader_age: Duration,
 ) -> LostCells {
     let announcements = observation.list_announcements();
-    let cells = combine_announcements(sealed, &announcements).find_lost_cells();
+    let find_lost = |layer| combine_announcements(layer, &announcements).find_lost_cells();
+    let cells =
+        (layers.iter()).flat_map(|layer| version.convert_cells(&layer.info, find_lost(layer)));
+    let cells: RangeSet = cells.collect();
+    let unannounced = layers
+        .iter()
+        .flat_map(|layer| iter_unannounced(layer, &announcements));
     let page = cells.iter_within(start.into()..u64::MAX);
-    let (live_holders, dead_holders): (Vec<_>, Vec<_>) = iter_unannounced(sealed, &announcements)
+    let (live_holders, dead_holders): (Vec<_>, Vec<_>) = BTreeSet::from_iter(unannounced)
+        .into_iter()
         .partition(|node| observation.holders.contains_key(node));
     LostCells {
         cells: page.take(MAX_LOST_RANGES_PER_PAGE).collect(),
@@ -210,7 +229,7 @@ pub fn list_lost_cells(
     }
 }
 
-/// Returns the versions with the most active requests first, and then the newest.
+/// Returns the layers with the most active requests first, and then the newest.
 fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersion>) {
     let mut versions: Vec<_> = state
         .catalog
@@ -223,8 +242,15 @@ fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersi
         .map(|(active_request_count, sealed)| {
             let status = VersionStatus {
                 id: sealed.info.id,
-                name: sealed.info.name.to_string(),
-                byte_count: sealed.info.byte_count,
+                name: match state.catalog.has_view(sealed.info.id) {
+                    true => sealed.info.name.to_string(),
+                    // The name may have been sealed again.
+                    false => format!(
+                        "{} (removed, shared as {})",
+                        sealed.info.name, sealed.info.id
+                    ),
+                },
+                byte_count: sealed.info.byte_count - sealed.count_bytes(&sealed.unused_segments),
                 active_request_count,
                 availability: None,
                 map: Vec::new(),

@@ -101,11 +101,13 @@ fn dead_node_makes_its_only_copies_unavailable() {
 fn announced_segments_outside_the_placement_are_not_copies() {
     let live_holdings = vec![(2, create_holdings(1)), (3, create_holdings(1))];
     let fixture = StateFixture::new();
-    let sealed = fixture.state.catalog.get_sealed(VERSION).unwrap();
+    let view = fixture.state.catalog.get_view(VERSION).unwrap();
+    let layers = fixture.state.catalog.list_version_layers(VERSION).unwrap();
 
     let overview = create_overview(live_holdings.clone());
     let lost = list_lost_cells(
-        sealed,
+        &view,
+        &layers,
         0,
         &create_observation(live_holdings),
         ATTACHMENT_PERIOD,
@@ -119,7 +121,7 @@ fn announced_segments_outside_the_placement_are_not_copies() {
     assert_eq!(overview.versions[0].availability, Some(expected));
     assert_eq!(
         lost.cells,
-        (0..sealed.manifest.get_segment_cells(0).end.into()).into()
+        (0..layers[0].manifest.get_segment_cells(0).end.into()).into()
     );
 }
 
@@ -165,6 +167,7 @@ fn counts_are_reused_only_while_announcements_and_placement_are_unchanged() {
 fn assert_windows_agree(manifest: &Manifest, all_holdings: &[Holdings]) {
     let nodes = (0..all_holdings.len() as u64).map(NodeId);
     let sealed = SealedVersion {
+        unused_segments: Default::default(),
         info: manifest.get_version_info(VERSION, "ocean@v1".parse().unwrap()),
         manifest: Arc::new(manifest.clone()),
         placement: Arc::new(
@@ -573,18 +576,19 @@ fn slice_names_the_lost_file_and_not_its_neighbor() {
 #[test]
 fn lost_cells_are_provisional_while_a_holder_may_announce_them() {
     let fixture = StateFixture::new();
-    let sealed = fixture.state.catalog.get_sealed(VERSION).unwrap();
+    let view = fixture.state.catalog.get_view(VERSION).unwrap();
+    let layers = fixture.state.catalog.list_version_layers(VERSION).unwrap();
     let mut observation = create_observation(vec![(2, create_holdings(2))]);
 
-    let lost = list_lost_cells(sealed, 3, &observation, ATTACHMENT_PERIOD);
-    let first_segment_end = sealed.manifest.get_segment_cells(0).end;
+    let lost = list_lost_cells(&view, &layers, 3, &observation, ATTACHMENT_PERIOD);
+    let first_segment_end = layers[0].manifest.get_segment_cells(0).end;
     assert_eq!(lost.cells, (3..first_segment_end.into()).into());
     assert_eq!(
         (lost.dead_holders, lost.is_provisional),
         (vec![NodeId(1)], false)
     );
-    assert!(list_lost_cells(sealed, 0, &observation, Duration::ZERO).is_provisional);
+    assert!(list_lost_cells(&view, &layers, 0, &observation, Duration::ZERO).is_provisional);
     let holder = observation.holders.get_mut(&NodeId(2)).unwrap();
     holder.holdings = Arc::default();
-    assert!(list_lost_cells(sealed, 0, &observation, ATTACHMENT_PERIOD).is_provisional);
+    assert!(list_lost_cells(&view, &layers, 0, &observation, ATTACHMENT_PERIOD).is_provisional);
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{
-    LEAF_BYTES, MAX_SEGMENT_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord,
+    FileId, LEAF_BYTES, MAX_SEGMENT_BYTES, RangeSet, RequestLayout, SegmentId, SegmentRecord,
 };
 use cep_messages::pull::{Absence, Absences};
 
@@ -30,6 +30,18 @@ pub struct Positions {
     layout: Arc<RequestLayout>,
     /// The base-2 logarithm of the leaves per cell.
     shift: u32,
+    /// In ascending order of their positions, which they partition. Only a child has several.
+    runs: Vec<OrderedRun>,
+    /// The indexes of `runs` in the order of their files.
+    run_order: Vec<usize>,
+}
+
+/// Consecutive segments that are also consecutive in the packed output.
+struct OrderedRun {
+    first_file: FileId,
+    /// The indexes of its segments in the layout.
+    indexes: Range<usize>,
+    positions: Range<u64>,
 }
 
 /// The positions of one segment.
@@ -64,7 +76,54 @@ impl SegmentPositions<'_> {
 impl Positions {
     pub fn new(layout: Arc<RequestLayout>) -> Self {
         let shift = layout.version().cell_shift - LEAF_BYTES.ilog2();
-        Self { layout, shift }
+        let records = layout.segments();
+        let mut runs: Vec<OrderedRun> = Vec::new();
+        for record in layout.iter_segments_in_file_order() {
+            match runs.last_mut() {
+                Some(run)
+                    if records
+                        .get(run.indexes.end)
+                        .is_some_and(|next| next.id == record.id) =>
+                {
+                    run.indexes.end += 1;
+                }
+                _ => {
+                    let index = records.partition_point(|other| other.id < record.id);
+                    runs.push(OrderedRun {
+                        first_file: record.file,
+                        indexes: index..index + 1,
+                        positions: u64::from(record.first_cell) << shift..u64::MAX,
+                    });
+                }
+            }
+        }
+        runs.sort_unstable_by_key(|run| run.indexes.start);
+        for index in 1..runs.len() {
+            runs[index - 1].positions.end = runs[index].positions.start;
+        }
+        let mut run_order = Vec::from_iter(0..runs.len());
+        run_order.sort_unstable_by_key(|&index| runs[index].first_file);
+        Self {
+            layout,
+            shift,
+            runs,
+            run_order,
+        }
+    }
+
+    /// Iterates in the order of the packed output over ranges of positions, from the one that has
+    /// `packed_offset`. The segments within a range have that order too.
+    pub fn iter_ordered_ranges(&self, packed_offset: u64) -> impl Iterator<Item = Range<u64>> {
+        let byte = (self.runs.len() > 1).then(|| self.layout.locate_packed_offset(packed_offset));
+        let rank = byte
+            .flatten()
+            .map_or(0, |(file, _)| self.find_run_rank(file));
+        (self.run_order[rank..].iter()).map(|&index| self.runs[index].positions.clone())
+    }
+
+    /// Returns the index in `run_order` of the run of `file`, which has a selected byte.
+    fn find_run_rank(&self, file: FileId) -> usize {
+        (self.run_order).partition_point(|&index| self.runs[index].first_file <= file) - 1
     }
 
     pub fn layout(&self) -> &RequestLayout {
@@ -133,7 +192,9 @@ impl Positions {
         let Some((file, offset)) = self.layout.locate_packed_offset(packed_offset) else {
             return RangeSet::new();
         };
-        let records = self.layout.segments();
+        let index = self.run_order[self.find_run_rank(file)];
+        let run = &self.runs[index];
+        let records = &self.layout.segments()[run.indexes.clone()];
         let count_before = |offset| {
             records.partition_point(|record| {
                 (record.file, record.extent.bounds().start) < (file, offset)
@@ -143,6 +204,11 @@ impl Positions {
         let started =
             &records[count_before(offset - offset % MAX_SEGMENT_BYTES)..count_before(offset + 1)];
         let mut positions = RangeSet::new();
+        let push_later_runs = |positions: &mut RangeSet, runs: &[OrderedRun]| {
+            let later = runs.iter().filter(|run| run.first_file > file);
+            later.for_each(|run| positions.push(run.positions.clone()));
+        };
+        push_later_runs(&mut positions, &self.runs[..index]);
         for record in started {
             if let Some(next) = self.layout.get_selected_extent(record.id).find_next(offset) {
                 positions.push(
@@ -152,8 +218,9 @@ impl Positions {
             }
         }
         let later = records.get(count_before(offset + 1));
-        positions
-            .push(later.map_or(u64::MAX, |record| self.locate(record).first_position)..u64::MAX);
+        let end = run.positions.end;
+        positions.push(later.map_or(end, |record| self.locate(record).first_position)..end);
+        push_later_runs(&mut positions, &self.runs[index + 1..]);
         positions
     }
 

@@ -125,10 +125,11 @@ impl Worker {
     /// Returns the packed offsets from the cursor to the first byte that is not held.
     pub fn get_readable_offsets(&self) -> Range<u64> {
         let layout = self.coverage.positions.layout();
-        let end = find_first_missing(&self.coverage).map_or(layout.requested_bytes(), |byte| {
-            layout.get_packed_offset(byte.file, byte.offset)
-        });
         let cursor = self.stream.as_ref().map_or(0, |stream| stream.cursor);
+        let end = find_first_missing(&self.coverage, cursor)
+            .map_or(layout.requested_bytes(), |byte| {
+                layout.get_packed_offset(byte.file, byte.offset)
+            });
         cursor..end.max(cursor)
     }
 
@@ -204,7 +205,7 @@ impl Worker {
     pub(super) fn is_waiting_for_report(&self, stream: &Stream) -> bool {
         self.checked_at >= stream.consumed_at + QUERY_INTERVAL
             && !self.has_readable_bytes()
-            && find_first_missing(&self.coverage)
+            && find_first_missing(&self.coverage, stream.cursor)
                 .is_some_and(|byte| self.report.contains(byte.position))
     }
 
@@ -243,11 +244,18 @@ struct SelectedByte {
     position: u64,
 }
 
-/// Segments are ordered by their first byte, but those of strided parts interleave.
-fn find_first_missing(coverage: &Coverage) -> Option<SelectedByte> {
+/// Returns the first missing byte of the packed output. It may skip bytes before `cursor`.
+fn find_first_missing(coverage: &Coverage, cursor: u64) -> Option<SelectedByte> {
+    let mut ranges = coverage.positions.iter_ordered_ranges(cursor);
+    ranges.find_map(|range| find_missing_byte(coverage, range))
+}
+
+/// The segments in `ordered` follow their first bytes, but those of strided parts interleave.
+fn find_missing_byte(coverage: &Coverage, ordered: Range<u64>) -> Option<SelectedByte> {
     let (positions, layout) = (&coverage.positions, coverage.positions.layout());
-    let (mut first, mut start): (Option<SelectedByte>, _) = (None, 0);
+    let (mut first, mut start): (Option<SelectedByte>, _) = (None, ordered.start);
     while let Some(missing) = coverage.find_missing(start)
+        && missing.start < ordered.end
         && let Some((segment, range)) = positions.split(missing).next()
     {
         let (file, bounds) = (segment.record.file, segment.record.extent.bounds());

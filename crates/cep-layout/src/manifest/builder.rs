@@ -4,7 +4,7 @@ use super::codec::count_common_bytes;
 use super::{FileEntry, Manifest, SegmentEntry};
 use crate::error::check_limit;
 use crate::limits::*;
-use crate::{CellId, Extent, Hash, LayoutError, SegmentId, validate_file_name};
+use crate::{CellId, Extent, FileTable, Hash, LayoutError, SegmentId, validate_file_name};
 
 /// The cell size is the smallest power of two that cuts the segments into at most this many cells,
 /// not counting the partial cells at their edges.
@@ -106,9 +106,7 @@ impl ManifestBuilder {
             });
         }
         // The directories of the previous file have been checked already.
-        let mut new_directories = (count_common_bytes(previous, name)..name.len())
-            .filter(|&index| name.as_bytes()[index] == b'/')
-            .map(|index| &name[..index]);
+        let mut new_directories = iter_new_directories(previous, name);
         match new_directories.find(|directory| self.manifest.find_file(directory).is_some()) {
             Some(conflict) => Err(LayoutError::FileIsDirectory(conflict.to_owned())),
             None => Ok(()),
@@ -128,21 +126,71 @@ impl ManifestBuilder {
     /// Chooses the cell size, numbers the cells and computes the digest.
     pub fn finish(self) -> Manifest {
         let mut manifest = self.manifest;
-        let cell_bytes = self
-            .total_span
-            .div_ceil(TARGET_CELL_COUNT)
-            .next_power_of_two();
-        manifest.cell_shift = cell_bytes.clamp(GROUP_BYTES, MAX_SEGMENT_BYTES).ilog2();
-        let mut cell_count: CellId = 0;
-        for segment in 0..manifest.segments.len() {
-            manifest.segments[segment].first_cell = cell_count;
-            cell_count = manifest.get_segment_cells(segment as SegmentId).end;
-        }
-        manifest.cell_count = cell_count;
+        manifest.number_cells(choose_cell_shift(self.total_span, TARGET_CELL_COUNT));
         (manifest.digest, manifest.encoded_bytes) = manifest.hash_encoding();
         manifest.names.shrink_to_fit();
         manifest.files.shrink_to_fit();
         manifest.segments.shrink_to_fit();
         manifest
     }
+}
+
+impl Manifest {
+    /// Returns the files and segments of `layers` with consecutive IDs, without names or a digest.
+    pub(crate) fn concatenate(layers: &[&Self], cell_shift: u32) -> Self {
+        let mut manifest = Self {
+            files: Vec::with_capacity(layers.iter().map(|layer| layer.files.len()).sum()),
+            segments: Vec::with_capacity(layers.iter().map(|layer| layer.segments.len()).sum()),
+            ..Self::default()
+        };
+        for layer in layers {
+            let (first_file, first_segment) = (manifest.file_count(), manifest.segment_count());
+            manifest
+                .files
+                .extend(layer.files.iter().map(|entry| FileEntry {
+                    name_start: 0,
+                    name_length: 0,
+                    first_segment: first_segment + entry.first_segment,
+                    length: entry.length,
+                }));
+            manifest
+                .segments
+                .extend(layer.segments.iter().map(|entry| SegmentEntry {
+                    file: first_file + entry.file,
+                    ..entry.clone()
+                }));
+            let extents = layer.sparse_extents.iter();
+            (manifest.sparse_extents)
+                .extend(extents.map(|(id, extent)| (first_segment + id, extent.clone())));
+            manifest.byte_count += layer.byte_count;
+        }
+        manifest.number_cells(cell_shift);
+        manifest
+    }
+
+    fn number_cells(&mut self, cell_shift: u32) {
+        self.cell_shift = cell_shift;
+        let mut cell_count: CellId = 0;
+        for segment in 0..self.segments.len() {
+            self.segments[segment].first_cell = cell_count;
+            cell_count = self.get_segment_cells(segment as SegmentId).end;
+        }
+        self.cell_count = cell_count;
+    }
+}
+
+/// Returns the shift of the smallest cells of which `total_span` bytes have at most `cell_count`.
+pub(crate) fn choose_cell_shift(total_span: u64, cell_count: u64) -> u32 {
+    let cell_bytes = total_span.div_ceil(cell_count).next_power_of_two();
+    cell_bytes.clamp(GROUP_BYTES, MAX_SEGMENT_BYTES).ilog2()
+}
+
+/// Iterates over the directories of the file `name` that the file `previous` is not in.
+pub(crate) fn iter_new_directories<'a>(
+    previous: &str,
+    name: &'a str,
+) -> impl Iterator<Item = &'a str> + use<'a> {
+    (count_common_bytes(previous, name)..name.len())
+        .filter(|&index| name.as_bytes()[index] == b'/')
+        .map(|index| &name[..index])
 }

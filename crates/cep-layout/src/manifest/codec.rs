@@ -73,34 +73,30 @@ impl Manifest {
 
     /// Returns the digest, and the length of the encoding.
     pub(super) fn hash_encoding(&self) -> (Hash, usize) {
-        let mut hasher = blake3::Hasher::new_derive_key(DIGEST_CONTEXT);
-        for piece in self.iter_pieces() {
-            hasher.update(&piece);
-        }
-        (hasher.finalize().into(), hasher.count() as usize)
+        let mut builder = DigestBuilder::new(self.file_count());
+        (0..self.file_count()).for_each(|file| builder.add_file(self, file));
+        let encoded_bytes = builder.hasher.count() as usize + builder.buffer.len();
+        (builder.finish(), encoded_bytes)
     }
 
     /// Iterates over consecutive pieces of the encoding.
     fn iter_pieces(&self) -> impl Iterator<Item = Vec<u8>> {
-        let (mut header, mut files) = (Vec::new(), 0..self.file_count());
-        write_varint(&mut header, FORMAT_VERSION);
-        write_varint(&mut header, self.file_count().into());
+        let (mut header, mut files) = (encode_header(self.file_count()), 0..self.file_count());
+        let mut previous = "";
         std::iter::from_fn(move || {
             let mut piece = std::mem::take(&mut header);
             while piece.len() < PIECE_BYTES
                 && let Some(file) = files.next()
             {
-                self.write_file(file, &mut piece);
+                previous = self.write_file(file, previous, &mut piece);
             }
             (!piece.is_empty()).then_some(piece)
         })
     }
 
-    fn write_file(&self, file: FileId, output: &mut Vec<u8>) {
+    /// Encodes `file`, which follows the file named `previous`, and returns its name.
+    fn write_file(&self, file: FileId, previous: &str, output: &mut Vec<u8>) -> &str {
         let name = self.get_file_name(file);
-        let previous = file
-            .checked_sub(1)
-            .map_or("", |previous| self.get_file_name(previous));
         let prefix_length = count_common_bytes(previous, name);
         write_varint(output, prefix_length as u64);
         write_varint(output, (name.len() - prefix_length) as u64);
@@ -112,6 +108,43 @@ impl Manifest {
             self.get_segment_extent(segment).write(output);
             output.extend_from_slice(&self.get_segment_root(segment));
         }
+        name
+    }
+}
+
+fn encode_header(file_count: u32) -> Vec<u8> {
+    let mut header = Vec::new();
+    write_varint(&mut header, FORMAT_VERSION);
+    write_varint(&mut header, file_count.into());
+    header
+}
+
+/// Computes the digest of files from any manifests, which come in the order of their names.
+pub(crate) struct DigestBuilder<'a> {
+    hasher: blake3::Hasher,
+    buffer: Vec<u8>,
+    previous_name: &'a str,
+}
+
+impl<'a> DigestBuilder<'a> {
+    pub fn new(file_count: u32) -> Self {
+        Self {
+            hasher: blake3::Hasher::new_derive_key(DIGEST_CONTEXT),
+            buffer: encode_header(file_count),
+            previous_name: "",
+        }
+    }
+
+    pub fn add_file(&mut self, manifest: &'a Manifest, file: FileId) {
+        self.previous_name = manifest.write_file(file, self.previous_name, &mut self.buffer);
+        if self.buffer.len() >= PIECE_BYTES {
+            self.hasher.update(&self.buffer);
+            self.buffer.clear();
+        }
+    }
+
+    pub fn finish(mut self) -> Hash {
+        self.hasher.update(&self.buffer).finalize().into()
     }
 }
 

@@ -6,11 +6,11 @@ use std::ops::Range;
 use super::{Manifest, SegmentEntry};
 use crate::{
     CellId, Extent, FileId, LayoutError, Placement, RangeSet, RecordCursor, RecordPage, SegmentId,
-    Selection,
+    SegmentRecord, Selection,
 };
 
 /// An upper bound on the encoded size of a record, without its name, extent and holders.
-const RECORD_OVERHEAD_BYTES: usize = 56;
+pub(crate) const RECORD_OVERHEAD_BYTES: usize = 56;
 /// An upper bound on the encoded size of a holder ID.
 const HOLDER_BYTES: usize = 10;
 
@@ -119,7 +119,23 @@ impl Manifest {
                 segment = self.files.get(file as usize)?.first_segment;
                 continue;
             }
-            let extent = item.get_extent();
+            let end = self.get_file_segments(file).end;
+            if let Some(found) = self.find_extent_segment(item.get_extent(), segment..end) {
+                return Some(found);
+            }
+            segment = end;
+        }
+    }
+
+    /// Returns the first of `segments`, which belong to one file, that contains a byte of `extent`.
+    pub(crate) fn find_extent_segment(
+        &self,
+        extent: &Extent,
+        segments: Range<SegmentId>,
+    ) -> Option<SegmentId> {
+        let mut segment = segments.start;
+        while segment < segments.end {
+            let entry = &self.segments[segment as usize];
             let next_byte = extent.find_next(entry.bounds.start).unwrap_or(u64::MAX);
             let overlaps = |sparse: &Extent| sparse.count_overlap(extent, sparse.bounds()) > 0;
             if next_byte < entry.bounds.end && self.get_sparse_extent(segment).is_none_or(overlaps)
@@ -127,7 +143,7 @@ impl Manifest {
                 return Some(segment);
             }
             segment += 1;
-            let later = &self.segments[segment as usize..self.get_file_segments(file).end as usize];
+            let later = &self.segments[segment as usize..segments.end as usize];
             // The next selected segment is usually near, so an exponential search bounds it first.
             let is_passed = |later: &SegmentEntry| later.max_end <= next_byte;
             let mut length = 1;
@@ -136,6 +152,7 @@ impl Manifest {
             }
             segment += later[..length.min(later.len())].partition_point(is_passed) as SegmentId;
         }
+        None
     }
 
     /// Iterates over the segments at or after `first_segment` that contain a selected byte.
@@ -196,8 +213,7 @@ impl Manifest {
                 cursor.file = file + 1;
             } else if let Some(segment) = self.find_selected_segment(selection, cursor.segment) {
                 let record = self.get_segment_record(segment, placement);
-                page_bytes += RECORD_OVERHEAD_BYTES + record.extent.encode().len();
-                page_bytes += HOLDER_BYTES * record.holders.len();
+                page_bytes += estimate_record_bytes(&record);
                 page.segments.push(record);
                 cursor.segment = segment + 1;
             } else {
@@ -207,4 +223,9 @@ impl Manifest {
         page.next = Some(cursor);
         page
     }
+}
+
+/// Returns an upper bound on the encoded size of `record`.
+pub(crate) fn estimate_record_bytes(record: &SegmentRecord) -> usize {
+    RECORD_OVERHEAD_BYTES + record.extent.encode().len() + HOLDER_BYTES * record.holders.len()
 }

@@ -12,13 +12,16 @@ use std::fmt;
 use std::ops::Range;
 
 pub use builder::ManifestBuilder;
+pub(crate) use builder::{choose_cell_shift, iter_new_directories};
+pub(crate) use codec::DigestBuilder;
 pub use codec::count_common_bytes;
 pub use demand::Cell;
-pub use directory::{PathEntry, trim_path};
+pub(crate) use demand::{RECORD_OVERHEAD_BYTES, estimate_record_bytes};
+pub use directory::{FileTable, PathEntry, trim_path};
 
 use crate::search::find_partition;
 use crate::{
-    CellGrid, CellId, Extent, FileId, FileRecord, Hash, Placement, RangeSet, SegmentId,
+    CellGrid, CellId, Extent, FileId, FileRecord, Hash, Lineage, Placement, RangeSet, SegmentId,
     SegmentRecord, VersionId, VersionInfo, VersionName,
 };
 
@@ -83,6 +86,14 @@ impl Manifest {
         self.byte_count
     }
 
+    /// Returns the sum of the lengths of the segments' bounds.
+    pub(crate) fn sum_segment_spans(&self) -> u64 {
+        let spans = self.segments.iter();
+        spans
+            .map(|entry| entry.bounds.end - entry.bounds.start)
+            .sum()
+    }
+
     /// Returns the base-2 logarithm of the cell size.
     pub fn cell_shift(&self) -> u32 {
         self.cell_shift
@@ -97,6 +108,7 @@ impl Manifest {
             cell_shift: self.cell_shift,
             file_count: self.file_count(),
             byte_count: self.byte_count,
+            lineage: Lineage::Root,
         }
     }
 

@@ -8,6 +8,7 @@ mod changes;
 mod copies;
 mod reconciliation;
 mod records;
+mod replicas;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -15,9 +16,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use cep_layout::{NodeId, RangeSet, RecordCursor, Selection, SelectionItem, VersionInfo};
+use cep_layout::{NodeId, RecordCursor, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, RecordPage};
-use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
+use cep_messages::publication::{Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 use cep_peer::internal::Pool;
 use cep_session::{Error, ErrorKind, SchedulerClient, catalog, wait_unless_stalled};
@@ -213,13 +214,14 @@ impl TaskRunner {
             Task::Adopt {
                 version,
                 publication,
+                chain_end,
             } => {
                 self.release_version_id(version, None).await?;
                 let layout = self.write(move |writer| {
                     let layout = writer.hash_staged_layout(publication)?;
-                    writer
-                        .adopt_publication(version, publication)
-                        .map(|()| layout)
+                    writer.adopt_publication(version, publication)?;
+                    chain_end.map_or(Ok(()), |end| writer.record_chain(version, end))?;
+                    Ok(layout)
                 });
                 let layout = layout.await;
                 // The node may have learned of a removal before it had any file of the version.
@@ -229,13 +231,7 @@ impl TaskRunner {
             Task::Replicate {
                 version,
                 publication,
-            } => {
-                let id = version.id;
-                let segments = self.add_replica(version, publication).await;
-                self.records.defer_record(id);
-                self.changes.request_comparison(id.into());
-                segments.map(TaskOutput::Replicated)
-            }
+            } => (self.add_replica(version, publication).await).map(TaskOutput::Replicated),
             Task::RetainPublications { version, recorded } => self
                 .write(move |writer| {
                     let mut states = writer.retain_publications(version, &recorded)?;
@@ -303,7 +299,7 @@ impl TaskRunner {
         let names = self
             .write(move |writer| writer.list_unbound_files(version))
             .await?;
-        let page = self.fetch_file_records(page.version, &names).await?;
+        let page = self.fetch_file_records(version, &names).await?;
         self.write(move |writer| writer.bind_matching_parts(&borrow_records(&page)))
             .await?;
         self.records.request_record(version);
@@ -325,48 +321,6 @@ impl TaskRunner {
         let obsolete = catalog::call_catalog!(self.client, call => Publications);
         self.write(move |writer| writer.forget_publications(&obsolete))
             .await
-    }
-
-    /// Returns the records of those files of `version` that have one of `names`.
-    async fn fetch_file_records(
-        &self,
-        version: VersionInfo,
-        names: &[String],
-    ) -> Result<RecordPage, Error> {
-        let entries = catalog::resolve(&self.client, &version.name, names)
-            .await?
-            .entries;
-        let files = entries
-            .into_iter()
-            .flatten()
-            .filter(|entry| entry.length.is_some());
-        match Selection::new(files.map(|file| SelectionItem::new(file.files, None))) {
-            Ok(selection) => {
-                catalog::fetch_records(&self.client, version.id, &selection.into()).await
-            }
-            Err(_) => Ok(RecordPage::new(version)),
-        }
-    }
-
-    async fn add_replica(
-        &self,
-        version: VersionInfo,
-        publication: PublicationId,
-    ) -> Result<RangeSet, Error> {
-        self.prepare_version(&version).await?;
-        let names = self
-            .write(move |writer| writer.list_staged_files(publication))
-            .await?;
-        let page = Arc::new(self.fetch_file_records(version, &names).await?);
-        let mut fetcher = self.create_fetcher(page.clone());
-        self.write(move |writer| {
-            writer.add_replica(
-                publication,
-                &borrow_records(&page),
-                &mut |holders, block| fetcher.fetch_block(holders, block),
-            )
-        })
-        .await
     }
 
     fn create_fetcher(&self, records: Arc<RecordPage>) -> BlockFetcher {

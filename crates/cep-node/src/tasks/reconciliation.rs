@@ -75,8 +75,20 @@ impl TaskRunner {
     ) -> Result<Option<String>, Error> {
         match state {
             NodeVersion::Sealed(info) if bound.as_ref().is_none_or(|own| *own == info) => {
-                self.retry_incomplete_record(id);
-                return self.bind_parts(&info).await.map(|()| None);
+                return self.follow_seal(&info).await.map(|()| None);
+            }
+            NodeVersion::PartlyUnused {
+                layer,
+                unused_segments,
+                freed_segments,
+            } if bound.as_ref().is_none_or(|own| *own == layer) => {
+                self.follow_seal(&layer).await?;
+                self.write(move |writer| {
+                    writer.release_segments(&layer, &unused_segments, &freed_segments)
+                })
+                .await?;
+                self.holdings_changed.notify_one();
+                return Ok(None);
             }
             NodeVersion::Removed(removal) => {
                 self.write(move |writer| apply_removal(writer, id, bound, removal))
@@ -98,13 +110,19 @@ impl TaskRunner {
                 let describe = self.write(move |writer| describe_unsealed(writer, id, is_open));
                 return describe.await;
             }
-            NodeVersion::Sealed(_) | NodeVersion::Replaced => {
+            NodeVersion::Sealed(_) | NodeVersion::PartlyUnused { .. } | NodeVersion::Replaced => {
                 self.write(move |writer| writer.release_version(id)).await?;
             }
         }
         // The directory may have contained an orphan, which the next comparison restores.
         self.changes.request_comparison(id.into());
         Ok(None)
+    }
+
+    async fn follow_seal(&self, layer: &VersionInfo) -> Result<(), Error> {
+        self.store.confirm_layer(layer);
+        self.retry_incomplete_record(layer.id);
+        self.bind_parts(layer).await
     }
 
     /// Makes sure that the node has no other sealed version under `id` than `expected`, or none if
@@ -142,7 +160,9 @@ impl TaskRunner {
             .collect();
         for ((path, info), state) in orphans.into_iter().zip(self.fetch_states(&versions).await?) {
             let id = info.id;
-            if state == NodeVersion::Sealed(info) {
+            if let NodeVersion::Sealed(layer) | NodeVersion::PartlyUnused { layer, .. } = state
+                && layer == info
+            {
                 self.write(move |writer| writer.restore_orphan(&path, id))
                     .await?;
                 self.records.request_record(id);

@@ -30,6 +30,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Location {
     pub version: VersionId,
     pub digest: blake3::Hash,
+    pub catalog_id: VersionId,
     /// A direct block lies within one line, so that it has one cache.
     pub line_shift: u32,
     pub entry: PathEntry,
@@ -43,7 +44,7 @@ impl Location {
     /// Returns whether `other` is the same file at the same addresses.
     pub fn is_equivalent(&self, other: &Self) -> bool {
         let [left, right] = [self, other].map(|location| location.segments.iter());
-        (self.version, &self.entry.path) == (other.version, &other.entry.path)
+        (self.catalog_id, &self.entry.path) == (other.catalog_id, &other.entry.path)
             && left
                 .zip(right)
                 .all(|(left, right)| left.replicas.has_same_sources(&right.replicas))
@@ -238,7 +239,7 @@ async fn fetch_file_records(
         return Ok(RecordPage::new(resolution.version.clone()));
     }
     let selection = Arc::new(Selection::new(items).map_err(Error::other)?);
-    catalog::fetch_records(scheduler, resolution.version.id, &selection).await
+    catalog::fetch_records(scheduler, resolution.version.get_catalog_id(), &selection).await
 }
 
 fn build_key(version: &VersionName, path: &str) -> String {
@@ -265,6 +266,7 @@ fn build_location(
     Location {
         version: records.version.id,
         digest: records.version.digest.into(),
+        catalog_id: records.version.get_catalog_id(),
         line_shift: get_line_shift(records.version.cell_shift),
         segments: segments.collect(),
         entry,

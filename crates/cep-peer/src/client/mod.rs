@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cep_layout::{VersionInfo, VersionName};
-use cep_messages::catalog::{PathEntry, SealOptions, VersionSummary};
+use cep_messages::catalog::{Parent, PathEntry, SealOptions, VersionSummary};
 use cep_messages::share::Share;
 use cep_session::{Error, PeerOptions, SchedulerClient, catalog, resume_panic};
 use cep_transport::{Config, RateLimiter, Role};
@@ -126,12 +126,31 @@ impl Client {
 
     /// Publishes files in place, on the host of a running node. Returns when they are durable.
     pub async fn publish(&self, options: PublishOptions) -> Result<PublishSummary, ClientError> {
+        self.publish_with_parent(options, None).await
+    }
+
+    /// Like [`Self::publish`], into a version that starts from the files of `parent`. All publications of
+    /// one version must name the same.
+    pub async fn publish_with_parent(
+        &self,
+        options: PublishOptions,
+        parent: Option<Parent>,
+    ) -> Result<PublishSummary, ClientError> {
         // The scheduler would refuse only after all files have been hashed.
         self.0
             .config
             .require_role(Role::Publisher, "publishing")
             .map_err(Error::other)?;
-        Ok(crate::publish::publish(&self.0.scheduler, options).await?)
+        Ok(crate::publish::publish(&self.0.scheduler, options, parent).await?)
+    }
+
+    /// Leaves the paths of `parent` out of the open or new `version`, without publishing a file.
+    pub async fn remove_paths(
+        &self,
+        version: &VersionName,
+        parent: Parent,
+    ) -> Result<(), ClientError> {
+        Ok(crate::publish::remove_paths(&self.0.scheduler, version.clone(), parent).await?)
     }
 
     /// Checks the parts of `version`, and makes it readable and immutable.
@@ -168,7 +187,7 @@ impl Client {
         let list = || async {
             let location = self.0.locations.find_one(version, path).await?;
             let (scheduler, path) = (&self.0.scheduler, &location.entry.path);
-            Ok(catalog::list_directory(scheduler, location.version, path, is_recursive).await?)
+            Ok(catalog::list_directory(scheduler, location.catalog_id, path, is_recursive).await?)
         };
         match list().await {
             // A version that was removed and sealed again has another ID than the cached one.

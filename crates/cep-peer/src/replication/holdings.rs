@@ -42,21 +42,26 @@ pub async fn list_held_files(
     node: NodeId,
     version: VersionId,
 ) -> Result<Vec<HeldFile>, Error> {
-    let mut files = BTreeMap::new();
-    for batch in list_batches(client, version, Some(node)).await? {
-        let page = catalog::fetch_segment_records(client, version, &batch.segments).await?;
-        for record in page.files {
-            files.entry(record.id).or_insert(HeldFile {
-                file: record.name,
-                length: record.length,
-                held_bytes: 0,
-            });
+    let mut held_files = Vec::new();
+    for layer in catalog::list_layers(client, Some(version)).await? {
+        let mut files = BTreeMap::new();
+        for batch in list_batches(client, layer.id, Some(version), Some(node)).await? {
+            let page = catalog::fetch_segment_records(client, layer.id, &batch.segments).await?;
+            for record in page.files {
+                files.entry(record.id).or_insert(HeldFile {
+                    file: record.name,
+                    length: record.length,
+                    held_bytes: 0,
+                });
+            }
+            for segment in page.segments {
+                files
+                    .entry(segment.file)
+                    .and_modify(|file| file.held_bytes += segment.extent.byte_count());
+            }
         }
-        for segment in page.segments {
-            files
-                .entry(segment.file)
-                .and_modify(|file| file.held_bytes += segment.extent.byte_count());
-        }
+        held_files.extend(files.into_values());
     }
-    Ok(files.into_values().collect())
+    held_files.sort_by(|left, right| left.file.cmp(&right.file));
+    Ok(held_files)
 }

@@ -151,8 +151,10 @@ impl<'a> Job<'a> {
         }
     }
 
-    pub(super) async fn run(&self, versions: &[VersionInfo]) -> Result<Outcome, Error> {
-        let mut batches = self.collect_batches(versions).await?;
+    /// Works on the segments of the version `used_by`, or of all versions. Each counts once.
+    pub(super) async fn run(&self, used_by: Option<VersionId>) -> Result<Outcome, Error> {
+        let versions = &cep_session::catalog::list_layers(self.client, used_by).await?;
+        let mut batches = self.collect_batches(versions, used_by).await?;
         loop {
             let mut outcome = self.process_batches(&mut batches).await?;
             let drained_node = self.goal.get_drained_node();
@@ -163,7 +165,7 @@ impl<'a> Job<'a> {
             let lacks_bytes = !outcome.unavailable.is_empty() || !outcome.untested.is_empty();
             if drained_node.is_some() || lacks_bytes {
                 let known = collect_placement(&batches);
-                let current = self.collect_batches(versions).await?;
+                let current = self.collect_batches(versions, used_by).await?;
                 let is_outdated = collect_placement(&current).iter().any(|(key, segments)| {
                     (Some(key.1) == drained_node || lacks_bytes)
                         && known
@@ -230,11 +232,12 @@ impl<'a> Job<'a> {
     async fn collect_batches<'v>(
         &self,
         versions: &'v [VersionInfo],
+        used_by: Option<VersionId>,
     ) -> Result<Vec<Batch<'v>>, Error> {
         let node = self.goal.get_drained_node();
         let mut batches = Vec::new();
         for version in versions {
-            let listed = match list_batches(self.client, version.id, node).await {
+            let listed = match list_batches(self.client, version.id, used_by, node).await {
                 Err(error) if self.goal.ignores_error(&error) => continue,
                 result => result?,
             };

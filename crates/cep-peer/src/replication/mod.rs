@@ -11,7 +11,7 @@ mod retries;
 mod unrecorded;
 
 use cep_core::replication::NodeEntries;
-use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo, VersionName};
+use cep_layout::{NodeId, RangeSet, VersionId, VersionName};
 use cep_messages::admin::{AdminCall, AdminReply};
 use cep_messages::catalog::CatalogReply;
 use cep_messages::replication::{RangeSummary, ReplicationCall, SegmentBatch};
@@ -65,10 +65,8 @@ pub async fn drain_node(
     progress: &Mutex<Progress>,
 ) -> Result<Outcome, Error> {
     let drain = call_catalog!(client, ReplicationCall::StartDrain(node).into() => Draining);
-    let versions = catalog::list_versions(client).await?.into_iter();
-    let versions: Vec<_> = versions.filter_map(|version| version.sealed).collect();
     Job::new(client, Goal::Drain { node, drain }, progress)
-        .run(&versions)
+        .run(None)
         .await
 }
 
@@ -99,7 +97,7 @@ pub async fn replicate_version(
         )));
     }
     Job::new(client, Goal::Replicate { copy_count }, progress)
-        .run(&[version])
+        .run(Some(version))
         .await
 }
 
@@ -111,7 +109,7 @@ pub async fn scrub_version(
 ) -> Result<Outcome, Error> {
     let version = resolve_as_operator(client, name).await?;
     Job::new(client, Goal::Scrub, progress)
-        .run(&[version])
+        .run(Some(version))
         .await
 }
 
@@ -119,10 +117,13 @@ pub async fn scrub_version(
 async fn resolve_as_operator(
     client: &SchedulerClient,
     name: &VersionName,
-) -> Result<VersionInfo, Error> {
+) -> Result<VersionId, Error> {
     let name = catalog::resolve_latest(client, name).await?;
-    let version = catalog::resolve(client, &name, &[]).await?.version;
-    describe_groups(client, version.id, RangeSet::new()).await?;
+    let version = catalog::resolve(client, &name, &[])
+        .await?
+        .version
+        .get_catalog_id();
+    describe_groups(client, version, RangeSet::new()).await?;
     Ok(version)
 }
 
@@ -142,16 +143,18 @@ async fn list_nodes(client: &SchedulerClient) -> Result<NodeEntries, Error> {
     }
 }
 
-/// Returns the batches of `version`, or only those of `node`.
+/// Returns the batches of the layer `version`, or only those of the version `used_by` and of `node`.
 async fn list_batches(
     client: &SchedulerClient,
     version: VersionId,
+    used_by: Option<VersionId>,
     node: Option<NodeId>,
 ) -> Result<Vec<SegmentBatch>, Error> {
     let (mut batches, mut next) = (Vec::new(), Some(0));
     while let Some(start) = next {
         let call = ReplicationCall::ListBatches {
             version,
+            used_by,
             node,
             start,
         };

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use cep_core::worker::Worker;
-use cep_layout::{PeerId, SegmentRecord, Selection};
+use cep_layout::{PeerId, SegmentRecord, Selection, VersionId};
 use cep_messages::catalog::RecordPage;
 use cep_messages::dispatch::{StageCommand, WorkerCommand, WorkerReport};
 use cep_messages::session::{Registration, Report};
 use cep_server::RangeServer;
-use cep_server::RelayOrigin;
 use cep_session::{
     Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog, resume_panic,
     round_up_to_tick,
@@ -52,6 +51,7 @@ pub struct Attachment {
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
     client: SchedulerClient,
     server: Option<RangeServer>,
+    catalog_id: VersionId,
     selection: Arc<Selection>,
     refresh: JoinSet<Option<RecordPage>>,
     /// Has a task while an agent pulls for the request, or may do so again.
@@ -72,6 +72,7 @@ impl Attachment {
             events,
             client,
             server,
+            catalog_id: query.layout.version().get_catalog_id(),
             selection: query.layout.selection().clone(),
             holders: query.holders.clone(),
             refresh: JoinSet::new(),
@@ -212,7 +213,7 @@ impl Attachment {
             return;
         }
         let (client, selection) = (self.client.clone(), self.selection.clone());
-        let version = self.receiver.get_version();
+        let version = self.catalog_id;
         self.refresh.spawn(async move {
             catalog::fetch_records(&client, version, &selection)
                 .await

@@ -105,7 +105,10 @@ impl Query {
         let selection = Arc::new(Selection::new(items).map_err(Error::invalid)?);
         let records = match resolution.records {
             Some(records) => records,
-            None => catalog::fetch_records(client, resolution.version.id, &selection).await?,
+            None => {
+                catalog::fetch_records(client, resolution.version.get_catalog_id(), &selection)
+                    .await?
+            }
         };
         ResolvedQuery::new(
             selection,

@@ -133,7 +133,7 @@ impl StageContext {
         share: Share,
     ) -> Result<(), Error> {
         let client = self.client.clone();
-        let selection = Arc::new(selection);
+        let (version, selection) = (version.select_all_files(), Arc::new(selection));
         let records = catalog::fetch_records(&client, version, &selection).await?;
         let query = ResolvedQuery::new(selection.clone(), records, OutputForm::Packed)?;
         let byte_count = query.layout.requested_bytes();

@@ -188,7 +188,7 @@ pub(super) async fn start(
     }
     let registration = WorkerRegistration {
         request: request_id,
-        version: layout.version().id,
+        version: layout.version().get_catalog_id(),
         selection: layout.selection().clone(),
         address,
         job: request.peer.job.clone(),

@@ -55,9 +55,11 @@ impl Index<PeerKey> for DemandIndex {
 }
 
 impl DemandIndex {
+    /// Adds a version, or the regions by which it has grown.
     pub fn add_version(&mut self, id: VersionId, layout: &Layout) {
-        self.versions
-            .insert(id, (0..layout.count_regions()).map(|_| None).collect());
+        let mut regions = self.versions.remove(&id).map_or_else(Vec::new, Vec::from);
+        regions.resize_with(layout.count_regions(), || None);
+        self.versions.insert(id, regions.into());
     }
 
     /// Removes a version that has no requests.

@@ -15,7 +15,8 @@ use crate::peers::{Peer, PeerKey};
 use crate::version::Version;
 
 impl Planner {
-    /// Adds a sealed version, or replaces the placement of a known one.
+    /// Adds a sealed version, or replaces the placement of a known one. Its manifest may have grown, if
+    /// it is that of a chain. The holders of the new segments must then be announced again.
     pub fn set_version(
         &mut self,
         id: VersionId,
@@ -23,6 +24,10 @@ impl Planner {
         placement: Arc<Placement>,
     ) {
         if let Some(version) = self.state.versions.get_mut(&id) {
+            if manifest.segment_count() > version.layout.manifest.segment_count() {
+                version.grow(manifest);
+                self.state.index.add_version(id, &version.layout);
+            }
             if version.storage.set_placement(placement) {
                 version.first_copies = Default::default();
             }

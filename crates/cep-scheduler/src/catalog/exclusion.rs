@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use cep_core::catalog::Catalog;
 use cep_layout::VersionName;
 use cep_messages::catalog::{CatalogCommand, PublishRequest, SealId};
 use cep_messages::session::CallError;
@@ -74,15 +75,21 @@ impl CatalogService {
         &self,
         request: &PublishRequest,
     ) -> Result<Option<OwnedRwLockReadGuard<()>>, CallError> {
-        let lock = self.version_locks.get_lock(&request.name);
+        (self.lock_for_change(&request.name, |catalog| catalog.has_adopted(request))).await
+    }
+
+    /// Waits until `name` has no running seal, and delays the next one, unless the change `is_recorded`.
+    pub(super) async fn lock_for_change(
+        &self,
+        name: &VersionName,
+        is_recorded: impl Fn(&Catalog) -> bool,
+    ) -> Result<Option<OwnedRwLockReadGuard<()>>, CallError> {
+        let lock = self.version_locks.get_lock(name);
         loop {
             let guard = lock.clone().read_owned().await;
             let (is_adopted, running_seal) = self.raft.read(|state| {
                 let catalog = &state.catalog;
-                (
-                    catalog.has_adopted(request),
-                    catalog.find_running_seal(&request.name),
-                )
+                (is_recorded(catalog), catalog.find_running_seal(name))
             });
             match running_seal {
                 _ if is_adopted => return Ok(None),

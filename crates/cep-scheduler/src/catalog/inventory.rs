@@ -1,6 +1,6 @@
 //! The first step of a seal: which publications it includes, and their parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cep_core::catalog::{Inventory, NodeRuns, OpenVersion, SealError};
 use cep_layout::{NodeId, VersionId};
@@ -15,13 +15,13 @@ use super::{CatalogService, TaskError};
 type PublicationStates = BTreeMap<PublicationId, PublicationState>;
 
 impl CatalogService {
-    /// Returns the parts of the confirmed publications, unless the version may lack some.
+    /// Returns the parts and the IDs of the confirmed publications, unless the version may lack some.
     pub(super) async fn collect_inventories(
         &self,
         version: VersionId,
         open: &OpenVersion,
         options: SealOptions,
-    ) -> Result<Vec<Inventory>, CallError> {
+    ) -> Result<(Vec<Inventory>, BTreeSet<PublicationId>), CallError> {
         let convert_error = |error: SealError| describe_failure(&open.name, error);
         let checks_totals =
             options.expected_file_count.is_some() || options.expected_byte_count.is_some();
@@ -52,7 +52,8 @@ impl CatalogService {
                 )));
             }
         }
-        self.check_publications(open, &reports, options, checks_totals)
+        let publications = self
+            .check_publications(open, &reports, options, checks_totals)
             .map_err(convert_error)?;
 
         let mut inventories = Vec::new();
@@ -67,18 +68,20 @@ impl CatalogService {
                 });
             }
         }
-        SealError::collect_results(join_all(inventories).await).map_err(convert_error)
+        let inventories = SealError::collect_results(join_all(inventories).await);
+        Ok((inventories.map_err(convert_error)?, publications))
     }
 
     /// Fails on lost publications and missing numbered parts. Also fails on unfinished publications,
-    /// unless the seal `checks_totals`.
+    /// unless the seal `checks_totals`. Returns the last confirmed publication of each source.
     fn check_publications(
         &self,
         open: &OpenVersion,
         reports: &[(NodeId, PublicationStates)],
         options: SealOptions,
         checks_totals: bool,
-    ) -> Result<(), SealError> {
+    ) -> Result<BTreeSet<PublicationId>, SealError> {
+        let mut publications = BTreeSet::new();
         let (mut parts, mut error) = (Vec::new(), SealError::default());
         for (node, states) in reports {
             let (summary, label) = (
@@ -86,6 +89,7 @@ impl CatalogService {
                 self.get_node_label(*node),
             );
             parts.extend(summary.parts);
+            publications.extend(summary.publications);
             for source in summary
                 .lost_sources
                 .iter()
@@ -113,7 +117,7 @@ impl CatalogService {
             }
         }
         error.into_result()?;
-        open.check_numbered_parts(&parts)
+        open.check_numbered_parts(&parts).map(|()| publications)
     }
 
     async fn retain_publications(

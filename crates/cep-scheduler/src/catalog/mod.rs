@@ -88,8 +88,10 @@ impl CatalogService {
                 start,
             } => self.list_node_records(version, node, start).await,
             CatalogCall::GetSegmentRecord { version, segment } => {
-                self.list_records(version, |sealed| sealed.get_segment_page(segment))
-                    .await
+                self.list_records(version.select_all_files(), |sealed| {
+                    sealed.get_segment_page(segment)
+                })
+                .await
             }
             CatalogCall::ListVersions { after } => self.list_versions(after.as_ref()).await,
             CatalogCall::ListDirectory {
@@ -98,7 +100,7 @@ impl CatalogService {
                 is_recursive,
                 start,
             } => {
-                let sealed = self.get_sealed(version).await?;
+                let sealed = self.get_view(version).await?;
                 sealed
                     .list_directory(&path, is_recursive, start)
                     .map(CatalogReply::Directory)
@@ -132,6 +134,11 @@ impl CatalogService {
             }
             CatalogCall::Publish(request) => {
                 self.raft.run_while_serving(self.publish(request)).await
+            }
+            CatalogCall::RemovePaths { name, parent } => {
+                self.raft
+                    .run_while_serving(self.remove_paths(name, parent))
+                    .await
             }
             CatalogCall::Seal {
                 name,
@@ -276,6 +283,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         CatalogCall::StartPublication(_)
         | CatalogCall::WithdrawPublication(_)
         | CatalogCall::DiscardPublication(_)
+        | CatalogCall::RemovePaths { .. }
         | CatalogCall::Publish(_) => ("publishing", Role::Publisher),
         CatalogCall::Seal { .. } => ("sealing", Role::Publisher),
         CatalogCall::Remove { .. } => ("removing a version", Role::Publisher),
@@ -288,6 +296,8 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::GetNodeRecords { .. } => ("acting as a holder", Role::Node),
         CatalogCall::Replication(call) => match call {
             ReplicationCall::GetHolding { .. }
+            | ReplicationCall::ListLayers { .. }
+            | ReplicationCall::FindSegments { .. }
             | ReplicationCall::ListBatches { .. }
             | ReplicationCall::GetRecords { .. } => return Ok(()),
             ReplicationCall::RecordCopies { .. } => ("acting as a holder", Role::Node),

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use cep_layout::{NodeId, VersionId, VersionInfo};
-use cep_messages::catalog::{CatalogCommand, CatalogCursor, CatalogReply, PublishRequest};
+use cep_layout::{NodeId, VersionId, VersionInfo, VersionName};
+use cep_messages::catalog::{CatalogCommand, CatalogCursor, CatalogReply, Parent, PublishRequest};
 use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 
@@ -66,8 +66,39 @@ impl CatalogService {
         self.raft
             .read(|state| state.catalog.check_not_reserved(&request.name))?;
         let (name, nonce) = (request.name.clone(), rand::random());
-        self.propose(CatalogCommand::OpenWithNonce { name, nonce })
-            .await
+        let publication = Some(request.publication);
+        self.propose(match request.parent.clone() {
+            None => CatalogCommand::OpenWithNonce { name, nonce },
+            Some(parent) => CatalogCommand::OpenChild {
+                name,
+                nonce,
+                parent,
+                publication,
+            },
+        })
+        .await
+    }
+
+    pub(super) async fn remove_paths(
+        &self,
+        name: VersionName,
+        parent: Parent,
+    ) -> Result<CatalogReply, CallError> {
+        self.raft
+            .read(|state| state.catalog.check_not_reserved(&name))?;
+        let _no_seal = self.lock_for_change(&name, |_| false).await?;
+        let command = CatalogCommand::OpenChild {
+            name,
+            nonce: rand::random(),
+            parent,
+            publication: None,
+        };
+        match self.propose(command).await? {
+            CatalogReply::Sealed(VersionInfo { name, .. }) => Err(CallError::Invalid(format!(
+                "version {name} is sealed, and its files cannot change; remove the paths in a new version"
+            ))),
+            _ => Ok(CatalogReply::Done),
+        }
     }
 
     pub(super) async fn poll_tasks(
@@ -123,12 +154,16 @@ impl CatalogService {
             part,
             ..
         } = request;
+        let chain_end = self
+            .raft
+            .read(|state| state.catalog.find_chain_end(version));
         let adoption = self
             .run_task(
                 node,
                 Task::Adopt {
                     version,
                     publication,
+                    chain_end,
                 },
             )
             .await;
@@ -157,7 +192,7 @@ impl CatalogService {
             node, publication, ..
         } = request;
         let task = Task::Replicate {
-            version: version.clone(),
+            version,
             publication,
         };
         let result = match self.run_task(node, task).await {
@@ -165,16 +200,19 @@ impl CatalogService {
             Ok(_) => Err(TaskError::unexpected_output()),
             Err(error) => Err(error),
         };
-        let segments = result.map_err(|error| self.convert_task_error(node, error))?;
-        self.propose(CatalogCommand::AddReplica {
-            version: version.id,
-            node,
-            segments,
-        })
-        .await?;
-        self.wait_until_bound(node, &version)
-            .await
-            .map_err(CallError::Failed)?;
+        let layers = result.map_err(|error| self.convert_task_error(node, error))?;
+        for (layer, segments) in layers {
+            let version = layer.id;
+            self.propose(CatalogCommand::AddReplica {
+                version,
+                node,
+                segments,
+            })
+            .await?;
+            self.wait_until_bound(node, &layer)
+                .await
+                .map_err(CallError::Failed)?;
+        }
         Ok(CatalogReply::Replicated)
     }
 

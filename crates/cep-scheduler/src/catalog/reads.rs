@@ -3,7 +3,7 @@
 //! A sealed version is immutable, so any replica that has applied it answers from its own state.
 //! Every other answer, such as "unknown version", follows a linearizable read.
 
-use cep_core::catalog::{Catalog, SealedVersion};
+use cep_core::catalog::{Catalog, SealedVersion, VersionView};
 use cep_layout::{Location, NodeId, SegmentId, VersionId, VersionName};
 use cep_messages::catalog::{CatalogReply, NodeContact, RecordPage};
 use cep_messages::session::CallError;
@@ -16,9 +16,7 @@ impl CatalogService {
         name: &VersionName,
         paths: &[String],
     ) -> Result<CatalogReply, CallError> {
-        let sealed = self
-            .find_sealed(|catalog| catalog.find_sealed(name).cloned())
-            .await?;
+        let sealed = self.find_sealed(|catalog| catalog.find_view(name)).await?;
         let mut resolution = sealed.resolve_paths(paths)?;
         if let Some(page) = &mut resolution.records {
             self.add_addresses(page);
@@ -31,16 +29,16 @@ impl CatalogService {
         &self,
         name: &VersionName,
     ) -> Result<CatalogReply, CallError> {
-        let info = self.read_linearizably(|catalog| Ok(catalog.resolve_latest(name)?.info.clone()));
+        let info = self.read_linearizably(|catalog| Ok(catalog.resolve_latest(name)?.info));
         info.await?.map(CatalogReply::Sealed)
     }
 
     pub(super) async fn list_records(
         &self,
         version: VersionId,
-        get_page: impl FnOnce(&SealedVersion) -> RecordPage,
+        get_page: impl FnOnce(&VersionView) -> RecordPage,
     ) -> Result<CatalogReply, CallError> {
-        let mut page = get_page(&self.get_sealed(version).await?);
+        let mut page = get_page(&self.get_view(version).await?);
         self.add_addresses(&mut page);
         Ok(CatalogReply::Records(page))
     }
@@ -81,6 +79,12 @@ impl CatalogService {
         states.await.map(CatalogReply::NodeVersions)
     }
 
+    pub(super) async fn get_view(&self, version: VersionId) -> Result<VersionView, CallError> {
+        self.find_sealed(|catalog| catalog.require_view(version))
+            .await
+    }
+
+    /// Returns the layer `version`.
     pub(super) async fn get_sealed(&self, version: VersionId) -> Result<SealedVersion, CallError> {
         self.find_sealed(|catalog| catalog.require_sealed(version).cloned())
             .await
@@ -94,10 +98,10 @@ impl CatalogService {
         Ok(self.raft.read(|state| read(&state.catalog)))
     }
 
-    async fn find_sealed(
+    async fn find_sealed<T>(
         &self,
-        find: impl Fn(&Catalog) -> Result<SealedVersion, CallError>,
-    ) -> Result<SealedVersion, CallError> {
+        find: impl Fn(&Catalog) -> Result<T, CallError>,
+    ) -> Result<T, CallError> {
         if self.raft.is_current()
             && let Ok(sealed) = self.raft.read(|state| find(&state.catalog))
         {
@@ -119,7 +123,7 @@ impl CatalogService {
         });
     }
 
-    fn add_addresses(&self, page: &mut RecordPage) {
+    pub(super) fn add_addresses(&self, page: &mut RecordPage) {
         self.raft.read(|state| {
             for &node in page.segments.iter().flat_map(|segment| &segment.holders) {
                 if let Some(record) = state.nodes.get(node) {

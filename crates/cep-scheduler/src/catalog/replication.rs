@@ -33,20 +33,35 @@ impl CatalogService {
                 .get_holding(node, &name)
                 .await
                 .map(CatalogReply::Holding),
+            ReplicationCall::ListLayers { used_by, after } => {
+                let layers = self.read_linearizably(|catalog| catalog.list_layers(used_by, after));
+                layers.await?.map(CatalogReply::Layers)
+            }
             ReplicationCall::ListBatches {
                 version,
+                used_by,
                 node,
                 start,
             } => {
                 let lookup =
-                    self.read_linearizably(|catalog| catalog.require_sealed(version).cloned());
+                    self.read_linearizably(|catalog| catalog.require_used_layer(version, used_by));
                 let sealed = lookup.await??;
                 let page = run_blocking(move || sealed.list_batches(node, start));
                 Ok(CatalogReply::Batches(page.await))
             }
             ReplicationCall::GetRecords { version, segments } => {
-                self.list_records(version, |sealed| sealed.list_segment_records(&segments))
-                    .await
+                let mut page = self
+                    .get_sealed(version)
+                    .await?
+                    .list_segment_records(&segments);
+                self.add_addresses(&mut page);
+                Ok(CatalogReply::Records(page))
+            }
+            ReplicationCall::FindSegments { version, names } => {
+                let sealed = self.get_sealed(version).await?;
+                Ok(CatalogReply::Segments(
+                    run_blocking(move || sealed.find_segments(&names)).await,
+                ))
             }
             ReplicationCall::RunCopyTask {
                 version,
@@ -87,23 +102,31 @@ impl CatalogService {
     ) -> Result<Option<Holding>, CallError> {
         let lookup = self.read_linearizably(|catalog| {
             let version = catalog.find_version(name).ok()?;
-            let open = catalog.get_open(version);
-            open.is_none_or(|open| open.has_parts(node)).then(|| {
-                (
-                    catalog.get_sealed(version).cloned(),
-                    catalog.get_pinned_bytes(version, node),
-                )
-            })
+            if let Some(open) = catalog.get_open(version) {
+                return open.has_parts(node).then_some(None);
+            }
+            let layers = catalog.list_version_layers(version).ok()?;
+            let pinned_bytes = layers
+                .iter()
+                .map(|layer| catalog.get_pinned_bytes(layer, node))
+                .sum();
+            Some(Some((layers, pinned_bytes)))
         });
         Ok(match lookup.await? {
             None => None,
-            Some((None, _)) => Some(Holding::default()),
-            Some((Some(sealed), pinned_bytes)) => {
-                let holding = run_blocking(move || sealed.sum_holding(node)).await;
-                (holding.file_count > 0).then_some(Holding {
+            Some(None) => Some(Holding::default()),
+            Some(Some((layers, pinned_bytes))) => {
+                let mut total = Holding {
                     pinned_bytes,
-                    ..holding
-                })
+                    ..Holding::default()
+                };
+                let sum_layers =
+                    move || Vec::from_iter(layers.iter().map(|layer| layer.sum_holding(node)));
+                for holding in run_blocking(sum_layers).await {
+                    total.file_count += holding.file_count;
+                    total.byte_count += holding.byte_count;
+                }
+                (total.file_count > 0).then_some(total)
             }
         })
     }

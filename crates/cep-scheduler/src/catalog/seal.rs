@@ -4,15 +4,19 @@
 //! the manifest to the log and commits its digest. Nothing is visible before that commit, so after a
 //! leader change the caller simply repeats the call.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use cep_core::catalog::{Assembly, Inventory, OpenVersion, SealError, SealedContent};
-use cep_layout::{
-    Extent, Hash, MAX_MANIFEST_PIECE_BYTES, NodeId, PartOrder, VersionId, VersionInfo, VersionName,
+use cep_core::catalog::{
+    Assembly, Inventory, OpenChild, OpenVersion, SealError, SealedContent, SharedChain,
 };
-use cep_messages::catalog::{CatalogCommand, CatalogReply, SealId, SealOptions};
-use cep_messages::publication::{PartIndex, Task, TaskOutput};
+use cep_layout::{
+    Extent, Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, PartOrder, VersionId, VersionInfo,
+    VersionName,
+};
+use cep_messages::catalog::{CatalogCommand, CatalogReply, ChildSeal, SealId, SealOptions};
+use cep_messages::publication::{PartIndex, PublicationId, Task, TaskOutput};
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -37,11 +41,12 @@ impl CatalogService {
         if options.is_dry_run {
             return Ok(info);
         }
-        let holders = self.get_sealed(info.id).await?.placement.list_holders();
+        let layer = self.get_sealed(info.get_catalog_id()).await?;
+        let holders = layer.placement.list_holders();
         let results = join_all(
             holders
                 .into_iter()
-                .map(|node| self.wait_until_bound(node, &info)),
+                .map(|node| self.wait_until_bound(node, &layer.info)),
         );
         match SealError::collect_results(results.await) {
             Ok(_) => Ok(info),
@@ -65,7 +70,7 @@ impl CatalogService {
         });
         let (version, open) = lookup.await??;
         let Some(open) = open else {
-            let info = self.get_sealed(version).await?.info;
+            let info = self.get_view(version).await?.info;
             let totals = SealError::check_totals(info.file_count.into(), info.byte_count, options);
             totals.map_err(|error| {
                 CallError::Invalid(format!("version {name} is already sealed, and {error}"))
@@ -97,30 +102,46 @@ impl CatalogService {
         version: VersionId,
         options: SealOptions,
     ) -> Result<VersionInfo, CallError> {
-        let open = self
-            .raft
-            .read(|state| state.catalog.require_open(version).cloned())?;
+        let (open, parent) = self.raft.read(|state| {
+            let open = state.catalog.require_open(version).cloned();
+            open.map(|open| (open, state.catalog.find_open_child(version)))
+        })?;
         let name = &open.name;
         let assemble = async |order| {
-            let inventories = self.collect_inventories(version, &open, options).await?;
-            let content = self.assemble_content(version, &open, inventories, options, order);
-            content.await.map_err(|error| describe_failure(name, error))
+            let (inventories, publications) =
+                self.collect_inventories(version, &open, options).await?;
+            let totals = parent.is_none().then_some(options);
+            let content = self.assemble_content(version, &open, inventories, totals, order);
+            let content = content
+                .await
+                .map_err(|error| describe_failure(name, error))?;
+            let (mut info, mut child) = (
+                content.manifest.get_version_info(version, name.clone()),
+                None,
+            );
+            if let Some(parent) = parent.clone() {
+                let seal = prepare_child(parent, publications, content.manifest.clone(), options);
+                let seal = seal.await.map_err(|error| describe_failure(name, error))?;
+                (info.digest, info.file_count, info.byte_count) =
+                    (seal.digest, seal.file_count, seal.byte_count);
+                child = Some(seal);
+            }
+            Ok::<_, CallError>((info, content, child))
         };
-        let check_name_reuse = |content: &SealedContent| {
-            let digest = content.manifest.digest();
+        let check_name_reuse = |info: &VersionInfo| {
             self.raft
-                .read(|state| state.catalog.check_name_reuse(name, &digest))
+                .read(|state| state.catalog.check_name_reuse(name, &info.digest))
         };
-        let mut content = assemble(PartOrder::Canonical).await?;
-        if check_name_reuse(&content).is_err() {
+        let (mut info, mut content, mut child) = assemble(PartOrder::Canonical).await?;
+        if check_name_reuse(&info).is_err() {
             // An earlier release may have sealed the same parts under this name.
-            content = assemble(PartOrder::Given).await?;
-            check_name_reuse(&content)?;
+            (info, content, child) = assemble(PartOrder::Given).await?;
+            check_name_reuse(&info)?;
         }
         if options.is_dry_run {
-            return Ok(content.manifest.get_version_info(version, name.clone()));
+            return Ok(info);
         }
-        let info = self.commit_content(version, &open, content).await?;
+        let info = self.commit_content(version, &open, content, child).await?;
         tracing::info!(version = %name, info.file_count, info.byte_count, "sealed");
         Ok(info)
     }
@@ -130,7 +151,7 @@ impl CatalogService {
         version: VersionId,
         open: &OpenVersion,
         inventories: Vec<Inventory>,
-        options: SealOptions,
+        options: Option<SealOptions>,
         order: PartOrder,
     ) -> Result<SealedContent, SealError> {
         tracing::debug!(version = %open.name, node_count = inventories.len(), "cutting the parts");
@@ -172,6 +193,7 @@ impl CatalogService {
         version: VersionId,
         open: &OpenVersion,
         content: SealedContent,
+        child: Option<ChildSeal>,
     ) -> Result<VersionInfo, CallError> {
         let digest = content.manifest.digest();
         let content = Arc::new(content);
@@ -195,21 +217,55 @@ impl CatalogService {
                 open.offer_content(attempt, &content);
             }
         });
-        let revision = open.revision;
-        match self
-            .propose(CatalogCommand::CommitSealWithTime {
+        let (revision, time) = (open.revision, cep_transport::get_unix_milliseconds() / 1000);
+        let command = match child {
+            None => CatalogCommand::CommitSealWithTime {
                 version,
                 attempt,
                 revision,
                 digest,
-                time: cep_transport::get_unix_milliseconds() / 1000,
-            })
-            .await?
-        {
+                time,
+            },
+            Some(child) => CatalogCommand::CommitChildSeal {
+                version,
+                attempt,
+                revision,
+                digest,
+                time,
+                child,
+            },
+        };
+        match self.propose(command).await? {
             CatalogReply::Sealed(info) => Ok(info),
             other => unreachable!("committing a seal returned {other:?}"),
         }
     }
+}
+
+/// Combines the files of `layer` with those that `child` inherits, and checks the result.
+async fn prepare_child(
+    (chain, child): (SharedChain, Arc<OpenChild>),
+    publications: BTreeSet<PublicationId>,
+    layer: Arc<Manifest>,
+    options: SealOptions,
+) -> Result<ChildSeal, SealError> {
+    let has_layer = layer.file_count() > 0;
+    let prepare = move || chain.prepare_child(&child, |id| publications.contains(&id), &layer);
+    let seal = run_blocking(prepare)
+        .await
+        .map_err(SealError::from_problem)?;
+    if !has_layer && seal.removed_files.is_empty() {
+        return Err(SealError::from_problem(
+            "no file has been published or removed",
+        ));
+    }
+    if seal.file_count == 0 {
+        return Err(SealError::from_problem(
+            "all files of the parent are removed, and none has been published",
+        ));
+    }
+    SealError::check_totals(seal.file_count.into(), seal.byte_count, options)?;
+    Ok(seal)
 }
 
 pub(super) fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {

@@ -172,14 +172,20 @@ impl Sessions {
     ) -> Result<LostCells, CallError> {
         let raft = &self.0.raft;
         raft.wait_for_read_barrier().await?;
-        let sealed = raft.read(|state| state.catalog.require_sealed(version).cloned())?;
+        let (view, layers) = raft.read(|state| {
+            let catalog = &state.catalog;
+            Ok::<_, CallError>((
+                catalog.require_view(version)?,
+                catalog.list_version_layers(version)?,
+            ))
+        })?;
         let leader_age = raft.get_role_duration();
         let observe = self
             .0
             .leader
             .inspect(|leader, now| leader.observe(now, &[], &[]));
         let observation = observe.await.ok_or_else(describe_not_serving)?;
-        let list = move || list_lost_cells(&sealed, start, &observation, leader_age);
+        let list = move || list_lost_cells(&view, &layers, start, &observation, leader_age);
         let result = tokio::task::spawn_blocking(list).await;
         result.map_err(|error| CallError::Retry(error.to_string()))
     }

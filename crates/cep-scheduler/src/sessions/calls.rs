@@ -138,22 +138,16 @@ impl Sessions {
         selection: &Selection,
     ) -> Result<u64, CallError> {
         check_selection_size(selection)?;
-        let get_manifest = |state: &ClusterState| {
-            state
-                .catalog
-                .require_sealed(version)
-                .map(|sealed| sealed.manifest.clone())
-        };
-        let manifest = match self.0.raft.read(get_manifest) {
-            Ok(manifest) => manifest,
+        let get_view = |state: &ClusterState| state.catalog.require_view(version);
+        let view = match self.0.raft.read(get_view) {
+            Ok(view) => view,
             // A deposed leader may not have heard of the version.
             Err(_) => {
                 self.0.raft.wait_for_read_barrier().await?;
-                self.0.raft.read(get_manifest)?
+                self.0.raft.read(get_view)?
             }
         };
-        manifest
-            .check_selection(selection)
+        view.check_selection(selection)
             .map_err(|error| CallError::Invalid(error.to_string()))
     }
 }

@@ -65,15 +65,40 @@ impl AbsenceList {
 
     /// Returns what the node does not serve of `version` now, without a revision. Does no I/O.
     pub fn list_absences(&mut self, version: VersionId) -> Absences {
-        let unheld_reason = self.store.get_unheld_reason(version);
+        let (root, first_unready) = (version.get_root(), self.store.find_unready_segment(version));
         self.apply_changes();
-        let (mut absences, mut unheld_ids) =
-            (Absences::default(), RangeSet::from(0..1 << SegmentId::BITS));
-        if let Some(held) = self.versions.get(&version) {
-            (absences, unheld_ids) = (held.absences.clone(), unheld_ids.subtract(&held.held_ids));
+        let (mut absences, mut held_ids) = (Absences::default(), RangeSet::new());
+        let layers = self.store.layers.read();
+        let children = layers
+            .iter_chain(root)
+            .map(|layer| (layer.id, layer.segments.start));
+        for (layer, first_segment) in std::iter::once((root, 0)).chain(children) {
+            let Some(held) = self.versions.get(&layer) else {
+                continue;
+            };
+            held_ids.push_shifted(&held.held_ids, first_segment.into());
+            for (&reason, ids) in &held.absences.segments {
+                (absences.segments.entry(reason).or_default())
+                    .push_shifted(ids, first_segment.into());
+            }
+            if !absences.is_truncated() {
+                let leaves = held.absences.leaves.iter().cloned();
+                (absences.leaves).extend(
+                    leaves.map(|(id, reason, leaves)| (first_segment + id, reason, leaves)),
+                );
+            }
         }
-        let ids = absences.segments.entry(unheld_reason).or_default();
-        *ids = ids.union(&unheld_ids);
+        let end = 1 << SegmentId::BITS;
+        let first_unready = first_unready.map_or(end, u64::from);
+        for (reason, ids) in [
+            (Absence::NotHeld, 0..first_unready),
+            (Absence::Unready, first_unready..end),
+        ] {
+            if !ids.is_empty() {
+                let absent_ids = absences.segments.entry(reason).or_default();
+                *absent_ids = absent_ids.union(&RangeSet::from(ids).subtract(&held_ids));
+            }
+        }
         absences
     }
 }

@@ -10,6 +10,7 @@
 //! | `incoming/ID.marker` | publisher | the state of a publication that is not confirmed |
 //! | `incoming/ID.unsynced-BOOT_ID` | publisher | the inodes of a sync that has not succeeded |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
+//! | `versions/VERSION/chain` | node | the chain of a version with a parent, for use until it is bound |
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
 //! | `versions/VERSION/N.{data,mirror}` | node | the bytes of pinned copies, and their index again |
 //! | `pinning.{data,trees}` | node | pinned copies that are being downloaded |
@@ -252,7 +253,7 @@ fn is_publication_file(path: &Path) -> bool {
 /// Returns whether a node creates files with the name of `path` in the directory of a version.
 pub(super) fn is_version_file(path: &Path) -> bool {
     match split_file_name(path) {
-        ("health" | "missing" | "reservation", "") => true,
+        ("chain" | "health" | "missing" | "reservation", "") => true,
         (
             number,
             "parts" | "hashes" | "segments" | "trees" | "backup" | "edges" | "data" | "mirror",

@@ -60,7 +60,8 @@ impl FileSample {
 impl HolderStore {
     /// Returns a sample of each file of `version`, in the order of the segments. Does no I/O.
     pub fn list_file_samples(&self, version: VersionId) -> Vec<FileSample> {
-        let (held, mut paths) = (self.get_version(version), HashSet::new());
+        let (layers, mut paths) = (self.list_chain_layers(version), HashSet::new());
+        let held = Vec::from_iter(layers.into_iter().filter_map(|id| self.get_version(id)));
         let copies = held.iter().flat_map(|held| held.segments.values());
         copies
             .filter(|copy| paths.insert(copy.bound.source.path.as_os_str()))

@@ -14,6 +14,7 @@
 mod absences;
 mod binding;
 mod bounded_sync;
+mod chains;
 mod check;
 mod check_lock;
 mod combined_block;

@@ -17,10 +17,11 @@ impl HolderStore {
         };
         let mut payload = Vec::new();
         let outcome = self.read_block(version, &request, &mut payload);
-        let (served, held) = (outcome.get_served(&request), self.get_version(version));
+        let (layer, segment) = self.resolve_segment(version, block.segment);
+        let (served, held) = (outcome.get_served(&request), self.get_version(layer));
         let copy = held
             .as_ref()
-            .and_then(|held| held.iter_copies(block.segment).next());
+            .and_then(|held| held.iter_copies(segment).next());
         copy.filter(|_| !served.is_empty()).is_some_and(|copy| {
             let tree = Tree::new(&copy.bound.extent);
             Block::new(tree, &request.leaves, &request.anchors, served)

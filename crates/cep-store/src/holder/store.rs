@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::dispatch::Holdings;
+use cep_messages::publication::ChainEnd;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::Anchors;
 use parking_lot::{Mutex, RwLock};
 
+use super::chains::{CHAIN_FILE_NAME, LayerTable};
 use super::check::CheckScope;
 use super::combined_block::{BlockShares, read_combined_block};
 use super::directory::NodeDirectory;
@@ -29,7 +31,7 @@ use super::scrub::isolation::CheckRunner;
 use super::segment::{CopyKey, HeldSegment};
 use super::source_file::FileAbsences;
 use super::uncached_block::{BlockFile, CacheMiss, UncachedBlock};
-use super::version::HeldVersion;
+use super::version::{HeldVersion, read_index_if_readable};
 use super::volatility::CountedCopies;
 use crate::BlockSource;
 use crate::directory_lock::DirectoryLock;
@@ -59,6 +61,9 @@ pub struct HolderStore {
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
     /// The versions with publications that are not bound yet.
     pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
+    /// The chains of those that have a parent. Locked after `unbound_versions`.
+    pub(super) open_children: Mutex<BTreeMap<VersionId, ChainEnd>>,
+    pub(super) layers: RwLock<LayerTable>,
     /// The files that are not served because their reads block, or may block.
     pub(super) blocked_files: Mutex<Arc<FileAbsences>>,
     /// The paths at which a check has found another inode since they were last taken.
@@ -87,10 +92,18 @@ impl HolderStore {
         directory.sync_files()?;
         let markers = Markers::open(directory.clone())?;
         let (mut versions, mut unbound_versions) = (BTreeMap::new(), BTreeSet::new());
+        let (mut layers, mut open_children) = (LayerTable::default(), BTreeMap::new());
         for id in directory.list_versions()? {
             let path = directory.get_version_directory(id);
-            unbound_versions.extend(has_publications(&path)?.then_some(id));
+            if has_publications(&path)? {
+                unbound_versions.insert(id);
+                let end = read_index_if_readable(&path.join(CHAIN_FILE_NAME))?;
+                open_children.extend(end.map(|end| (id, end)));
+            }
             let version = HeldVersion::load(&path)?;
+            version
+                .iter()
+                .for_each(|version| layers.insert(&version.info));
             versions.extend(version.map(|version| (id, Arc::new(version))));
         }
         let store = Self {
@@ -105,6 +118,8 @@ impl HolderStore {
             check_runner: CheckRunner::new(Duration::MAX),
             versions: RwLock::new(versions),
             unbound_versions: Mutex::new(unbound_versions),
+            open_children: Mutex::new(open_children),
+            layers: RwLock::new(layers),
             blocked_files: Mutex::default(),
             replaced_files: Mutex::default(),
             unlisted: Mutex::default(),
@@ -141,23 +156,13 @@ impl HolderStore {
         let versions = std::mem::take(&mut *self.unannounced.lock());
         let blocked_files = self.blocked_files.lock().clone();
         let get_holdings = |version| {
-            let is_bound = self.get_unheld_reason(version) == Absence::NotHeld;
+            let is_bound = !self.unbound_versions.lock().contains(&version);
             match self.get_version(version) {
                 Some(held) => Some(held.get_holdings(&blocked_files)),
                 None => is_bound.then(|| Holdings::new(version, RangeSet::new())),
             }
         };
         versions.into_iter().filter_map(get_holdings).collect()
-    }
-
-    /// Returns why the node lacks a segment of `version`. Call it before looking the segment up: a
-    /// binding adds its segments before it changes the result.
-    pub(super) fn get_unheld_reason(&self, version: VersionId) -> Absence {
-        if self.unbound_versions.lock().contains(&version) {
-            Absence::Unready
-        } else {
-            Absence::NotHeld
-        }
     }
 
     /// Announces and lists the segments in `files` as unserved, until the next call. So are those whose
@@ -207,11 +212,6 @@ impl HolderStore {
         Some(self.get_version(version)?.info.clone())
     }
 
-    /// Returns the base-2 logarithm of the cell size of `version`, if the node serves it.
-    pub fn get_cell_shift(&self, version: VersionId) -> Option<u32> {
-        Some(self.versions.read().get(&version)?.info.cell_shift)
-    }
-
     /// Returns the segments of `version` of which the node has pinned copies.
     pub fn list_pinned_segments(&self, version: VersionId) -> RangeSet {
         let held = self.get_version(version);
@@ -236,11 +236,16 @@ impl HolderStore {
         if let Some(version) = &version {
             self.examine_mounts(version, self.get_version(id).as_deref());
         }
+        let info = version.as_ref().map(|version| version.info.clone());
         let previous = match version {
             Some(version) => self.versions.write().insert(id, Arc::new(version)),
             None => self.versions.write().remove(&id),
         };
-        drop(previous);
+        match (previous, info) {
+            (None, Some(added)) => self.layers.write().insert(&added),
+            (Some(removed), None) => self.layers.write().remove(&removed.info),
+            _ => {}
+        }
         self.request_announcement(Some(id));
         self.files.close_all();
     }
@@ -302,9 +307,10 @@ impl HolderStore {
     /// Passes the copies in which a failed read has left groups of `block` untested to the monitor.
     /// Returns whether there are any.
     fn record_untested_groups(&self, version: VersionId, block: &BlockRequest) -> bool {
+        let (version, segment) = self.resolve_segment(version, block.segment);
         let (held, mut has_untested) = (self.get_version(version), false);
         let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
-        for copy in held.iter().flat_map(|held| held.iter_copies(block.segment)) {
+        for copy in held.iter().flat_map(|held| held.iter_copies(segment)) {
             if !copy
                 .health
                 .lock()
@@ -425,7 +431,8 @@ impl HolderStore {
                 }
                 if mode != ReadMode::Blocking
                     && error.kind() == ErrorKind::WouldBlock
-                    && let Ok(uncached) = UncachedBlock::locate(version, copy, &self.files, block)
+                    && let (layer, _) = self.resolve_segment(version, block.segment)
+                    && let Ok(uncached) = UncachedBlock::locate(layer, copy, &self.files, block)
                 {
                     return Err(CacheMiss::Uncached(uncached));
                 }
@@ -441,7 +448,8 @@ impl HolderStore {
         version: VersionId,
         block: &BlockRequest,
     ) -> Result<Arc<HeldSegment>, Absence> {
-        let reason = self.get_unheld_reason(version);
+        let reason = self.get_unheld_reason(version, block.segment);
+        let (version, segment) = self.resolve_segment(version, block.segment);
         let get_rank = |copy: &HeldSegment| {
             let outcome = copy.select_intact_leaves(&block.leaves);
             let served_count = outcome.get_served(block).count();
@@ -454,7 +462,7 @@ impl HolderStore {
             )
         };
         let version = self.get_version(version).ok_or(reason)?;
-        let copies = version.iter_copies(block.segment);
+        let copies = version.iter_copies(segment);
         let copy = copies.max_by(|left, right| get_rank(left).cmp(&get_rank(right)));
         copy.cloned().ok_or(reason)
     }
@@ -471,7 +479,8 @@ impl HolderStore {
         };
         let mut remaining = block.leaves.subtract(&served);
         let mut shares = vec![(best.clone(), served)];
-        for copy in self.get_version(version)?.iter_copies(block.segment).rev() {
+        let (version, segment) = self.resolve_segment(version, block.segment);
+        for copy in self.get_version(version)?.iter_copies(segment).rev() {
             let leaves = copy
                 .select_intact_leaves(&block.leaves)
                 .get_served(block)
@@ -531,7 +540,8 @@ impl BlockSource for HolderStore {
     }
 
     fn check_block(&self, version: VersionId, block: &BlockRequest) {
-        let Some(held) = self.get_version(version) else {
+        let (layer, segment) = self.resolve_segment(version, block.segment);
+        let Some(held) = self.get_version(layer) else {
             return;
         };
         let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
@@ -539,10 +549,10 @@ impl BlockSource for HolderStore {
         let best_copy = self.find_best_copy(version, block);
         let best_key = best_copy.map(|copy| copy.get_key());
         for copy in held
-            .iter_copies(block.segment)
+            .iter_copies(segment)
             .filter(|copy| Ok(copy.get_key()) == best_key || !self.is_blocked(copy))
         {
-            self.check_segment(version, copy, CheckScope::Groups(groups.clone()));
+            self.check_segment(layer, copy, CheckScope::Groups(groups.clone()));
         }
     }
 }

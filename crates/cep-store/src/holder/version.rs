@@ -234,7 +234,9 @@ impl HeldVersion {
 
 /// Like [`read_optional_index`], and also ignores a read error, so that the node still serves the
 /// rest of its data. The file is kept.
-fn read_index_if_readable<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, HolderError> {
+pub(super) fn read_index_if_readable<T: DeserializeOwned>(
+    path: &Path,
+) -> Result<Option<T>, HolderError> {
     match read_optional_index(path) {
         // Wrong permissions are a mistake of the operator, and affect more than one file.
         Err(HolderError::Io(error)) if error.cause.kind() != ErrorKind::PermissionDenied => {

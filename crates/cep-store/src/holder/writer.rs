@@ -2,6 +2,7 @@
 
 mod index_check;
 mod merge;
+mod release;
 mod reload;
 mod removal;
 
@@ -11,16 +12,19 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
-use cep_messages::publication::{LayoutHash, PartIndex, PartPage, PublicationId, PublicationState};
+use cep_messages::publication::{
+    ChainEnd, LayoutHash, PartIndex, PartPage, PublicationId, PublicationState,
+};
 use rayon::prelude::*;
 
 use self::index_check::CheckedBindings;
 use self::removal::Orphans;
 use super::binding::{Assignments, Binding, EDGES_EXTENSION, SealedRecords, check_binding_space};
+use super::chains::CHAIN_FILE_NAME;
 use super::error::HolderError;
 use super::file_sync::sync_changed_file;
 use super::fragment::FetchBlock;
-use super::index_file::read_index;
+use super::index_file::{read_index, write_index};
 use super::part_tree::PartTree;
 use super::parts::{
     HASHES_EXTENSION, PartEntry, PartTable, Publication, adopt_publication, discard_publications,
@@ -93,6 +97,19 @@ impl HolderWriter {
         let incoming_path = directory.get_incoming_path(publication);
         adopt_publication(&incoming_path, &directory.get_version_directory(version))?;
         self.store.unbound_versions.lock().insert(version);
+        Ok(())
+    }
+
+    /// Durably records that the open `version`, which has a publication, will continue a chain at or
+    /// after `end`. Until the node has bound it, such segments are not ready instead of not held.
+    pub fn record_chain(&mut self, version: VersionId, end: ChainEnd) -> Result<(), HolderError> {
+        if self.store.open_children.lock().get(&version).is_none() {
+            write_index(
+                &self.get_version_directory(version).join(CHAIN_FILE_NAME),
+                &end,
+            )?;
+            self.store.open_children.lock().insert(version, end);
+        }
         Ok(())
     }
 
@@ -277,6 +294,7 @@ impl HolderWriter {
         let result = self.add_part_bindings(records);
         // After a failure, receivers must not wait for the segments, although the node tries again.
         self.store.unbound_versions.lock().remove(&version);
+        self.store.open_children.lock().remove(&version);
         result?;
         remove_publications(&self.store.directory.get_version_directory(version))
     }
@@ -331,15 +349,12 @@ impl HolderWriter {
         Ok(self.load_staged(publication)?.list_file_names())
     }
 
-    /// Keeps a staged publication as a replica if it equals the sealed content. `records` describes
-    /// those of its files that the version has. `fetch_block` is needed only for the segments of
-    /// which the publication has some but not all bytes. Returns the segments of which it has any.
-    pub fn add_replica(
-        &mut self,
+    /// Fails unless each file of a staged publication is in `records`, with its length, and is unchanged.
+    pub fn check_staged_files(
+        &self,
         publication: PublicationId,
         records: &SealedRecords,
-        fetch_block: &mut FetchBlock,
-    ) -> Result<RangeSet, HolderError> {
+    ) -> Result<(), HolderError> {
         let table = self.load_staged(publication)?;
         replica::check_files(&table, records)?;
         run_on_all_cores(|| {
@@ -347,7 +362,31 @@ impl HolderWriter {
                 .entries
                 .par_iter()
                 .try_for_each(|entry| check_part(entry, |_| true))
-        })?;
+        })
+    }
+
+    /// Keeps a staged publication as a replica if it equals the sealed content. `records` describes
+    /// those of its files that the version has, which has no parent.
+    pub fn add_replica(
+        &mut self,
+        publication: PublicationId,
+        records: &SealedRecords,
+        fetch_block: &mut FetchBlock,
+    ) -> Result<RangeSet, HolderError> {
+        self.check_staged_files(publication, records)?;
+        self.add_layer_replica(publication, records, fetch_block)
+    }
+
+    /// Keeps a staged publication, which has passed [`Self::check_staged_files`], as a replica of the
+    /// segments in `records` if it equals their content. Those belong to one layer. `fetch_block` is needed only for the segments of
+    /// which the publication has some but not all bytes. Returns the segments of which it has any.
+    pub fn add_layer_replica(
+        &mut self,
+        publication: PublicationId,
+        records: &SealedRecords,
+        fetch_block: &mut FetchBlock,
+    ) -> Result<RangeSet, HolderError> {
+        let table = self.load_staged(publication)?;
         // One publication has each byte in one file.
         let assignments = run_on_all_cores(|| Ok(records.assign_segments(&table).remove(0)))?;
         self.add_binding(&assignments, records, |binding, trees_path| {
@@ -388,6 +427,7 @@ impl HolderWriter {
         self.tables.remove(&version);
         self.store.set_version(version, None);
         self.store.unbound_versions.lock().remove(&version);
+        self.store.open_children.lock().remove(&version);
     }
 
     /// Creates the directory of `info`, and returns a copy of its segments for a new binding.

@@ -286,9 +286,7 @@ impl WorkerStore {
     }
 
     pub(super) fn get_file_segments(&self, file: FileId) -> &[SegmentRecord] {
-        let segments = self.layout.segments();
-        let start = segments.partition_point(|segment| segment.file < file);
-        &segments[start..segments.partition_point(|segment| segment.file <= file)]
+        self.layout.get_file_segments(file)
     }
 }
 

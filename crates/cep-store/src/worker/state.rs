@@ -70,7 +70,8 @@ impl StoredRequest {
     /// Returns whether the equivalent request `other` may use this ID. The schedulers tie an ID to
     /// its owner and its version ID, which changes when a version is removed and sealed again.
     pub(super) fn is_same_registration(&self, other: &Self) -> bool {
-        self.owner == other.owner && self.layout.version().id == other.layout.version().id
+        self.owner == other.owner
+            && self.layout.version().get_catalog_id() == other.layout.version().get_catalog_id()
     }
 
     /// Returns `None` if the file is missing or damaged.

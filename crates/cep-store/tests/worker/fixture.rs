@@ -78,6 +78,7 @@ impl Version {
     pub fn select(&self, offsets: Option<&RangeSet>) -> Arc<RequestLayout> {
         let file_count = self.files.len() as u32;
         let info = VersionInfo {
+            lineage: Default::default(),
             id: VERSION_ID,
             name: "ocean@v1".parse().unwrap(),
             digest: blake3::hash(&self.contents.concat()).into(),

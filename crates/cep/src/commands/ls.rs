@@ -71,7 +71,9 @@ async fn list_versions(client: &SchedulerClient, is_json: bool) -> Result<()> {
     if is_json {
         print_json(&versions.iter().map(convert_to_json).collect::<Vec<_>>());
     } else {
-        let header = ["VERSION", "STATE", "FILES", "BYTES", "DIGEST", "SEALED"];
+        let header = [
+            "VERSION", "STATE", "FILES", "BYTES", "DIGEST", "SEALED", "PARENT",
+        ];
         print_line(format_table(header, versions.iter().map(convert_to_row)));
     }
     Ok(())
@@ -87,6 +89,7 @@ fn convert_to_json(version: &VersionSummary) -> serde_json::Value {
         "digest": sealed.map(|info| info.format_digest()),
         "sealed_at": format_seal_time(version),
         "is_latest": version.is_latest,
+        "parent": version.parent.as_ref().map(VersionName::as_str),
     })
 }
 
@@ -95,8 +98,9 @@ fn format_seal_time(version: &VersionSummary) -> Option<String> {
     Some(humantime::format_rfc3339_seconds(time).to_string())
 }
 
-fn convert_to_row(version: &VersionSummary) -> [String; 6] {
+fn convert_to_row(version: &VersionSummary) -> [String; 7] {
     let name = version.name.to_string();
+    let parent = version.parent.as_ref().map_or("-", VersionName::as_str);
     match &version.sealed {
         Some(info) => [
             name,
@@ -105,8 +109,9 @@ fn convert_to_row(version: &VersionSummary) -> [String; 6] {
             info.byte_count.to_string(),
             info.format_digest(),
             format_seal_time(version).unwrap_or_else(|| "-".to_owned()),
+            parent.to_owned(),
         ],
-        None => [&name, "open", "-", "-", "-", "-"].map(str::to_owned),
+        None => [&name, "open", "-", "-", "-", "-", parent].map(str::to_owned),
     }
 }
 
@@ -126,9 +131,13 @@ async fn list_files(
     let mut entries = Vec::new();
     match match_glob(client, name, path).await? {
         None => {
-            entries =
-                catalog::list_directory(client, version.id, trim_path(path), !arguments.one_level)
-                    .await?
+            entries = catalog::list_directory(
+                client,
+                version.get_catalog_id(),
+                trim_path(path),
+                !arguments.one_level,
+            )
+            .await?
         }
         Some(matches) => {
             for entry in matches {
@@ -136,7 +145,13 @@ async fn list_files(
                     entries.push(entry);
                 } else {
                     entries.extend(
-                        catalog::list_directory(client, version.id, &entry.path, true).await?,
+                        catalog::list_directory(
+                            client,
+                            version.get_catalog_id(),
+                            &entry.path,
+                            true,
+                        )
+                        .await?,
                     );
                 }
             }
@@ -211,7 +226,8 @@ async fn list_held_files(
             "{path:?} does not exist in version {name}"
         )));
     }
-    let mut files = replication::list_held_files(client, node, resolution.version.id).await?;
+    let mut files =
+        replication::list_held_files(client, node, resolution.version.get_catalog_id()).await?;
     files.retain(|held| std::path::Path::new(&held.file).starts_with(path));
     if is_json {
         print_json(&files);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use cep_layout::{VersionName, parse_size};
 use cep_messages::publication::PartNumber;
-use cep_peer::{Client, Error, PublicationSource, PublishOptions};
+use cep_peer::{Client, Error, Parent, PublicationSource, PublishOptions};
 
 use crate::arguments::{ConfigArguments, read_selection_file};
 use crate::process::{Termination, get_signal_name};
@@ -15,7 +15,8 @@ use crate::terminal::{format_count, print_diagnostic, print_line};
 const EXAMPLES: &str = "\
 Examples:
   cep publish ocean@v1 /scratch/run42 --node /var/lib/cep-node
-  cep publish ocean@v1 rank7.bin --node /var/lib/cep-node --as thetao.bin --offset 7GiB --file-size 64GiB --part 7/64";
+  cep publish ocean@v1 rank7.bin --node /var/lib/cep-node --as thetao.bin --offset 7GiB --file-size 64GiB --part 7/64
+  cep publish ocean@v2 step43.nc --node /var/lib/cep-node --parent ocean@v1 --remove step01.nc";
 
 /// Add a directory, a file or a part of a file to a version, without copying it
 ///
@@ -28,24 +29,31 @@ pub struct Arguments {
     #[arg(value_name = "NAME@VERSION")]
     version: VersionName,
     /// A file, or a directory whose content goes to the version's root
-    path: PathBuf,
+    #[arg(required_unless_present = "removed_paths", requires = "node_directory")]
+    path: Option<PathBuf>,
     /// Data directory of the node that will serve PATH
     #[arg(long = "node", value_name = "NODE_DIR")]
-    node_directory: PathBuf,
+    node_directory: Option<PathBuf>,
+    /// Start from the files of this sealed version of NAME, and share their bytes
+    #[arg(long, value_name = "NAME@VERSION")]
+    parent: Option<VersionName>,
+    /// Leave out this file or directory of the parent; may be repeated, and needs no PATH
+    #[arg(long = "remove", value_name = "FILE", requires = "parent")]
+    removed_paths: Vec<String>,
     /// Name of PATH in the version
-    #[arg(long = "as", value_name = "FILE")]
+    #[arg(long = "as", value_name = "FILE", requires = "path")]
     file_name: Option<String>,
     /// Offset of PATH's first byte in the whole file
     #[arg(long, value_name = "N", value_parser = parse_size, requires = "file_size")]
     offset: Option<u64>,
     /// Size of the whole file, so that `cep seal` notices a missing tail
-    #[arg(long, value_name = "N", value_parser = parse_size)]
+    #[arg(long, value_name = "N", value_parser = parse_size, requires = "path")]
     file_size: Option<u64>,
     /// JSON or CSV file with the ranges of PATH that are valid; `-` reads stdin
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", requires = "path")]
     selection: Option<PathBuf>,
     /// This is publisher INDEX of COUNT, from 0; `cep seal` then fails until all have published
-    #[arg(long, value_name = "INDEX/COUNT")]
+    #[arg(long, value_name = "INDEX/COUNT", requires = "path")]
     part: Option<PartNumber>,
     /// Also publish files outside the directory PATH to which its symbolic links lead
     #[arg(long)]
@@ -54,15 +62,27 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     let client = Client::new(config.load()?)?;
+    let removed_paths = arguments.removed_paths;
+    let parent = (arguments.parent).map(|name| Parent {
+        name,
+        removed_paths,
+    });
+    let Some((path, node_directory)) = arguments.path.zip(arguments.node_directory) else {
+        let parent = parent.expect("clap requires PATH or --remove, and that requires --parent");
+        let paths = format_count(parent.removed_paths.len() as u64, "path");
+        client.remove_paths(&arguments.version, parent).await?;
+        print_line(format_args!("Removed {paths} from {}", arguments.version));
+        return Ok(crate::exit::SUCCESS);
+    };
     let selection = arguments
         .selection
         .as_deref()
         .map(read_selection_file)
         .transpose()?;
     let mut titles = selection.iter().flat_map(|file| &file.titles);
-    if let Some(title) = titles.find(|&title| {
-        arguments.path.ends_with(title) || arguments.file_name.as_ref() == Some(title)
-    }) {
+    if let Some(title) =
+        titles.find(|&title| path.ends_with(title) || arguments.file_name.as_ref() == Some(title))
+    {
         return Err(
             cep_peer::Error::invalid(cep_layout::ParseError::PathWithoutRange(title.clone()))
                 .into(),
@@ -70,9 +90,9 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     }
     let options = PublishOptions {
         name: arguments.version.clone(),
-        node_directory: arguments.node_directory,
+        node_directory,
         source: PublicationSource {
-            path: arguments.path,
+            path,
             file_name: arguments.file_name,
             offset: arguments.offset,
             file_size: arguments.file_size,
@@ -83,7 +103,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
     };
     let mut termination = Termination::listen()?;
     let summary = tokio::select! {
-        result = client.publish(options) => result?,
+        result = client.publish_with_parent(options, parent) => result?,
         signal = termination.wait() => {
             let name = get_signal_name(signal);
             return Err(Error::retry(format_args!("interrupted by {name}")).into());

@@ -19,7 +19,7 @@ fn is_agent_listening(cluster: &Cluster) -> bool {
     (std::fs::read_to_string("/proc/net/unix").unwrap()).contains(address.name())
 }
 
-fn start_agent(cluster: &Cluster, options: &str) -> Worker {
+pub fn start_agent(cluster: &Cluster, options: &str) -> Worker {
     let agent = cluster.cep(&format!("agent {options}")).spawn();
     wait_until("the agent's socket", || is_agent_listening(cluster));
     agent

@@ -28,6 +28,7 @@ fn start_publication(
     let scan = source.scan(&directory).unwrap();
     let marker = PublicationMarker::create(&directory, publication).unwrap();
     let request = PublishRequest {
+        parent: None,
         name: "ocean@v1".parse().unwrap(),
         node: directory.read_identity().unwrap().unwrap().node,
         publication,

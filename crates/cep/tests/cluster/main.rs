@@ -8,6 +8,7 @@ mod bad_input;
 mod batch_jobs;
 mod blocked_files;
 mod cache;
+mod chains;
 mod compatibility;
 mod corruption;
 mod failed_publications;

@@ -144,6 +144,7 @@ impl Model {
         .unwrap();
         let version_index = self.get_open_index();
         let request = PublishRequest {
+            parent: None,
             name: format!("ocean@v{version_index}").parse().unwrap(),
             node: directory.read_identity().unwrap().unwrap().node,
             publication: id,

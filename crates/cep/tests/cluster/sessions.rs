@@ -118,6 +118,7 @@ impl Fixture {
         });
         let publisher_calls = [
             CatalogCall::Publish(PublishRequest {
+                parent: None,
                 name: name.clone(),
                 node,
                 publication: PublicationId(1),

@@ -36,6 +36,7 @@ async fn publish_version(publisher: &SchedulerClient, index: u64, job: &Job) -> 
     let name = &job.version.info.name;
     let publish = async |node| {
         let request = PublishRequest {
+            parent: None,
             name: name.clone(),
             node,
             publication: PublicationId(index),
@@ -81,6 +82,7 @@ async fn run_tasks(site: &Site, node: NodeId, client: &SchedulerClient) -> Resul
                 Task::Adopt {
                     version,
                     publication,
+                    ..
                 } => {
                     jobs.insert(version, &site.jobs[publication.0 as usize]);
                     TaskOutput::Adopted(LayoutHash(publication.0))

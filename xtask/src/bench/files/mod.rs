@@ -177,6 +177,7 @@ impl Site {
 
     async fn publish(&self, holder: u32) -> Result<()> {
         let request = PublishRequest {
+            parent: None,
             name: self.name.clone(),
             node: NodeId(holder.into()),
             publication: PublicationId(holder.into()),

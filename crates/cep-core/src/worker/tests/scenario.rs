@@ -145,6 +145,7 @@ impl Scenario {
 
     pub fn new_unacknowledged(seed: u64) -> Self {
         let version = VersionInfo {
+            lineage: Default::default(),
             id: VersionId(1),
             name: "ocean@v1".parse().unwrap(),
             digest: [0; 32],

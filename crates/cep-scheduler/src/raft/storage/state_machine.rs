@@ -238,6 +238,9 @@ impl Shared {
             }
             | CatalogCommand::CommitSealWithTime {
                 version, attempt, ..
+            }
+            | CatalogCommand::CommitChildSeal {
+                version, attempt, ..
             },
         ) = command
         else {

@@ -61,7 +61,7 @@ async fn fetch_lost_cells(
     client: &SchedulerClient,
     layout: &RequestLayout,
 ) -> Result<LostCells, Error> {
-    let (version, mut lost) = (layout.version().id, LostCells::default());
+    let (version, mut lost) = (layout.version().get_catalog_id(), LostCells::default());
     loop {
         let start = lost.cells.bounds().map_or(0, |cells| cells.end as CellId);
         let call = AdminCall::ListLostCells { version, start };

@@ -1,0 +1,145 @@
+//! Finds the layer of a segment that a reader names by its chain.
+//!
+//! A node stores each layer like a version, under the layer's own IDs. A restored catalog can give the
+//! segment IDs of a lost layer to a new one. The files of both then stay apart, and pulls reach the one
+//! that the node has last bound, or found in the catalog.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use cep_layout::{Lineage, SegmentId, VersionId, VersionInfo};
+use cep_messages::publication::ChainEnd;
+use cep_messages::pull::Absence;
+
+use super::store::HolderStore;
+
+/// The file with the [`ChainEnd`] of an open child.
+pub(super) const CHAIN_FILE_NAME: &str = "chain";
+
+/// The node's layers, other than roots, by their chains and first segments. They do not overlap.
+#[derive(Default)]
+pub(super) struct LayerTable(BTreeMap<(VersionId, SegmentId), HeldLayer>);
+
+#[derive(Clone)]
+pub(super) struct HeldLayer {
+    pub id: VersionId,
+    pub segments: Range<SegmentId>,
+    root_cell_shift: u32,
+}
+
+impl LayerTable {
+    /// Adds `info` if it is a layer, in place of those that overlap it.
+    pub fn insert(&mut self, info: &VersionInfo) {
+        if let Lineage::Layer {
+            chain,
+            root_cell_shift,
+            ref segments,
+        } = info.lineage
+            && !segments.is_empty()
+        {
+            while let Some(other) = self.find_last(chain, segments.end - 1)
+                && other.segments.end > segments.start
+            {
+                self.0.remove(&(chain, other.segments.start));
+            }
+            let (id, segments) = (info.id, segments.clone());
+            (self.0).insert(
+                (chain, segments.start),
+                HeldLayer {
+                    id,
+                    segments,
+                    root_cell_shift,
+                },
+            );
+        }
+    }
+
+    pub fn remove(&mut self, info: &VersionInfo) {
+        if let Lineage::Layer {
+            chain,
+            ref segments,
+            ..
+        } = info.lineage
+            && (self.find_last(chain, segments.start)).is_some_and(|layer| layer.id == info.id)
+        {
+            self.0.remove(&(chain, segments.start));
+        }
+    }
+
+    pub fn iter_chain(&self, chain: VersionId) -> impl Iterator<Item = &HeldLayer> {
+        let layers = self.0.range((chain, 0)..=(chain, SegmentId::MAX));
+        layers.map(|(_, layer)| layer)
+    }
+
+    /// Returns the last layer of `chain` that starts at or before `segment`.
+    fn find_last(&self, chain: VersionId, segment: SegmentId) -> Option<&HeldLayer> {
+        let (key, layer) = self.0.range(..=(chain, segment)).next_back()?;
+        (key.0 == chain).then_some(layer)
+    }
+}
+
+impl HolderStore {
+    /// Converts the IDs of a pull to those under which the node stores the segment. The result converts
+    /// to itself.
+    pub(super) fn resolve_segment(
+        &self,
+        version: VersionId,
+        segment: SegmentId,
+    ) -> (VersionId, SegmentId) {
+        match self.layers.read().find_last(version.get_root(), segment) {
+            Some(layer) if segment < layer.segments.end => {
+                (layer.id, segment - layer.segments.start)
+            }
+            _ => (version.get_root(), segment),
+        }
+    }
+
+    /// Returns the IDs under which the node may store segments of the `version` of a pull.
+    pub(super) fn list_chain_layers(&self, version: VersionId) -> Vec<VersionId> {
+        let (root, layers) = (version.get_root(), self.layers.read());
+        std::iter::once(root)
+            .chain(layers.iter_chain(root).map(|layer| layer.id))
+            .collect()
+    }
+
+    /// Returns the base-2 logarithm of the cell size for the `version` of a pull, if the node serves it.
+    pub fn get_cell_shift(&self, version: VersionId) -> Option<u32> {
+        let root = version.get_root();
+        let root_shift = (self.get_version(root).map(|held| held.info.cell_shift))
+            .or_else(|| Some(self.layers.read().iter_chain(root).next()?.root_cell_shift))?;
+        Some(version.get_cell_shift().unwrap_or(root_shift))
+    }
+
+    /// Directs the pulls of its segments to `layer`, which the catalog has, if the node serves it.
+    pub fn confirm_layer(&self, layer: &VersionInfo) {
+        if self
+            .get_version(layer.id)
+            .is_some_and(|held| held.info == *layer)
+        {
+            self.layers.write().insert(layer);
+        }
+    }
+
+    /// Returns the first segment of the `version` of a pull that may be in a publication which the node has yet to bind.
+    /// Call it before looking a segment up: a binding adds its segments before it changes the result.
+    pub(super) fn find_unready_segment(&self, version: VersionId) -> Option<SegmentId> {
+        let (root, unbound) = (version.get_root(), self.unbound_versions.lock());
+        if unbound.contains(&root) {
+            return Some(0);
+        }
+        let children = self.open_children.lock();
+        let ends = children
+            .iter()
+            .filter(|(id, end)| end.chain == root && unbound.contains(id));
+        ends.map(|(_, ChainEnd { segment_count, .. })| *segment_count)
+            .min()
+    }
+
+    /// Returns why the node lacks `segment`. Call it before looking the segment up.
+    pub(super) fn get_unheld_reason(&self, version: VersionId, segment: SegmentId) -> Absence {
+        match self.find_unready_segment(version) {
+            Some(first) if segment >= first => Absence::Unready,
+            _ => Absence::NotHeld,
+        }
+    }
+}

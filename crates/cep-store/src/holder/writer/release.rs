@@ -1,0 +1,103 @@
+//! Drops the segments of a layer that no version uses any more, while others are still in use.
+//!
+//! The bytes of pinned copies go first, and the indexes follow. After a crash the node therefore still
+//! lists those segments, and drops them again.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+
+use cep_layout::{RangeSet, VersionInfo};
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::HolderWriter;
+use crate::holder::binding::{
+    Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION,
+};
+use crate::holder::error::HolderError;
+use crate::holder::index_file::write_index;
+use crate::holder::progress::record_progress;
+use crate::holder::version::{HeldVersion, is_stored_as_pinned, read_index_if_readable};
+
+impl HolderWriter {
+    /// Stops serving the published files of the `unused` segments of `layer`, and deletes the pinned
+    /// copies of the `freed` ones. A binding without a readable index stays as it is.
+    pub fn release_segments(
+        &mut self,
+        layer: &VersionInfo,
+        unused: &RangeSet,
+        freed: &RangeSet,
+    ) -> Result<(), HolderError> {
+        let Some(held) = self
+            .store
+            .get_version(layer.id)
+            .filter(|held| held.info == *layer)
+        else {
+            return Ok(());
+        };
+        let is_dropped = |segment: &BoundSegment, is_pinned: bool| {
+            if is_pinned { freed } else { unused }.contains(segment.id.into())
+        };
+        let dropped =
+            (held.segments.values()).filter(|copy| is_dropped(&copy.bound, copy.is_pinned()));
+        let numbers = BTreeSet::from_iter(dropped.map(|copy| copy.binding_number));
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        let mut version = HeldVersion::clone(&held);
+        let result = numbers.into_iter().try_for_each(|number| {
+            record_progress();
+            let get_path = |extension| held.get_binding_path(number, extension);
+            let read =
+                |extension| read_index_if_readable::<Binding>(&get_path(extension)).transpose();
+            let Some(mut binding) = read(SEGMENTS_EXTENSION)
+                .or_else(|| read(MIRROR_EXTENSION))
+                .transpose()?
+            else {
+                return Ok(());
+            };
+            let has_pinned_copies = binding.segments.iter().any(is_stored_as_pinned);
+            let dropped = (binding.segments).extract_if(.., |segment| {
+                is_dropped(segment, is_stored_as_pinned(segment))
+            });
+            let dropped = Vec::from_iter(dropped);
+            if binding.segments.is_empty() {
+                version.remove_binding_files(number);
+                version.binding_numbers.remove(&number);
+            } else {
+                if has_pinned_copies {
+                    if let Err(error) = punch_holes(&get_path(DATA_EXTENSION), &dropped) {
+                        tracing::warn!(
+                            "cannot free a part of {:?}: {error}",
+                            get_path(DATA_EXTENSION)
+                        );
+                    }
+                    write_index(&get_path(MIRROR_EXTENSION), &binding)?;
+                }
+                write_index(&get_path(SEGMENTS_EXTENSION), &binding)?;
+            }
+            for segment in dropped {
+                version.segments.remove(&(segment.id, number));
+            }
+            Ok(())
+        });
+        self.checked_bindings.remove(&layer.id);
+        self.store.set_version(layer.id, Some(version));
+        self.store.record_health_change(layer.id);
+        result
+    }
+}
+
+/// Frees the space of the pinned `segments` in their data file.
+fn punch_holes(path: &std::path::Path, segments: &[BoundSegment]) -> std::io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let positions = segments
+        .iter()
+        .filter(|segment| is_stored_as_pinned(segment));
+    let positions = positions
+        .map(|segment| segment.source.offset..segment.source.offset + segment.extent.byte_count());
+    for run in RangeSet::from_iter(positions) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        fallocate(&file, flags, run.start, run.end - run.start)?;
+    }
+    Ok(())
+}
