@@ -114,6 +114,7 @@ pub struct Account {
 #[derive(Debug, Default)]
 pub struct Assignments {
     accounts: SecondaryMap<PeerKey, Account>,
+    count: usize,
 }
 
 impl std::ops::Index<PeerKey> for Assignments {
@@ -125,6 +126,11 @@ impl std::ops::Index<PeerKey> for Assignments {
 }
 
 impl Assignments {
+    /// Returns the number of the assignments of all peers.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
     pub fn add_peer(&mut self, now: f64, key: PeerKey) {
         self.accounts.insert(key, Account::default());
         self.accounts[key].active_at = now;
@@ -170,6 +176,7 @@ impl Assignments {
             index.set_assigned(key, piece.entry, assigned | piece.cells);
         }
         self.accounts[key].assignments.push(assignment);
+        self.count += 1;
     }
 
     /// Removes the assignments of `key` that satisfy `predicate`, and returns them. Their cells are
@@ -185,6 +192,7 @@ impl Assignments {
         let removed: Vec<_> = assignments
             .extract_if(.., |assignment| predicate(assignment))
             .collect();
+        self.count -= removed.len();
         for assignment in &removed {
             for load in &assignment.loads {
                 network.remove_load(&load.path, load.byte_count, false);

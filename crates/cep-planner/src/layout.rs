@@ -150,8 +150,18 @@ impl Layout {
         region: RegionId,
         cells: CellMask,
     ) -> u64 {
-        let runs = self.iter_runs(region, cells);
-        runs.map(|run| run.count_selected_bytes(selection)).sum()
+        let count_run_bytes = |run: Range<u64>| {
+            let [first, last] = [run.start, run.end - 1].map(|cell| self.get_cell(cell as CellId));
+            if first.file == last.file && self.manifest.has_contiguous_segments() {
+                let extent = selection.get_extent(first.file);
+                return extent.map_or(0, |it| {
+                    it.count_bytes(first.offsets.start..last.offsets.end)
+                });
+            }
+            let parts = self.iter_runs(region, cells::get_range_mask(region, run));
+            parts.map(|part| part.count_selected_bytes(selection)).sum()
+        };
+        cells::iter_runs(region, cells).map(count_run_bytes).sum()
     }
 }
 
@@ -164,7 +174,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn dense_cells_are_those_that_long_runs_fill() {
+    fn dense_cells_and_byte_counts_match_those_of_single_cells() {
         let mut builder = ManifestBuilder::new();
         for name in ["a", "b"] {
             let segments = [0..300_001, 300_001..800_000].map(|run| (run.into(), [0; 32]));
@@ -181,6 +191,19 @@ mod tests {
             let selection = Selection::new(items).unwrap();
             for region in 0..2 {
                 let cells = layout.get_region_mask(region) & rng.random::<u64>();
+                let count_bytes = |cell| {
+                    layout
+                        .get_cell(cell as CellId)
+                        .count_selected_bytes(&selection)
+                };
+                let expected: u64 = cells::iter_runs(region, cells)
+                    .flatten()
+                    .map(count_bytes)
+                    .sum();
+                assert_eq!(
+                    layout.count_selected_bytes(&selection, region, cells),
+                    expected
+                );
                 let is_dense = |&bit: &CellMask| {
                     let cell = layout.get_cell(cells::get_first_cell(region, bit));
                     cell.count_selected_bytes(&selection) == cell.count_bytes()

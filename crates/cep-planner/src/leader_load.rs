@@ -8,7 +8,7 @@
 const TARGET_UTILIZATION: f64 = 0.5;
 /// The utilization from which rounds grow if the searches have their least size.
 const MAX_UTILIZATION: f64 = 0.8;
-const MAX_SEARCH_DIVISOR: f64 = 16.0;
+const MAX_SEARCH_DIVISOR: f64 = 32.0;
 /// The least time over which the utilization is measured.
 const MIN_WINDOW_S: f64 = 0.1;
 /// The time in which a thread with half of the target utilization doubles its searches.
@@ -18,6 +18,9 @@ const RECOVERY_S: f64 = 1.0;
 const MAX_QUEUE_DELAY_ROUNDS: f64 = 0.2;
 const OVERLOAD_GROWTH: f64 = 1.1;
 const MAX_OVERLOAD_FACTOR: f64 = 6.0;
+/// A receiver with more assignments has ones that end with their source's cells. A longer round would
+/// only add to them, and bind cells to holders before any relay has them.
+const MAX_ASSIGNMENT_COUNT: f64 = 8.0;
 
 #[derive(Debug)]
 pub struct LeaderLoad {
@@ -55,8 +58,8 @@ impl LeaderLoad {
         self.min_queue_delay_s = Some(delay_s.min(self.min_queue_delay_s.unwrap_or(delay_s)));
     }
 
-    /// Updates both factors, once per tick.
-    pub fn update_factors(&mut self, now: f64, round_s: f64) {
+    /// Updates both factors, once per tick. The receivers have a mean of `assignment_count`.
+    pub fn update_factors(&mut self, now: f64, round_s: f64, assignment_count: f64) {
         let elapsed_s = now - *self.window_start.get_or_insert(now);
         if elapsed_s >= MIN_WINDOW_S {
             self.window_start = Some(now);
@@ -72,7 +75,12 @@ impl LeaderLoad {
         let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / round_s;
         let is_overloaded = delay_rounds > MAX_QUEUE_DELAY_ROUNDS
             || self.search_divisor >= MAX_SEARCH_DIVISOR && self.utilization > MAX_UTILIZATION;
-        let growth = OVERLOAD_GROWTH.powf(if is_overloaded { 1.0 } else { -0.75 });
+        let is_useful = assignment_count < MAX_ASSIGNMENT_COUNT;
+        let growth = OVERLOAD_GROWTH.powf(if is_overloaded && is_useful {
+            1.0
+        } else {
+            -0.75
+        });
         self.overload_factor = (self.overload_factor * growth).clamp(1.0, MAX_OVERLOAD_FACTOR);
     }
 }
@@ -84,22 +92,23 @@ mod tests {
     #[test]
     fn searches_shrink_before_rounds_grow_and_both_recover() {
         let (mut load, mut now) = (LeaderLoad::default(), 0.0);
-        load.update_factors(now, 1.0);
-        let mut run_ticks = |tick_count, utilization: f64| {
+        load.update_factors(now, 1.0, 0.0);
+        let mut run_ticks = |tick_count, utilization: f64, assignment_count| {
             for _ in 0..tick_count {
                 now += 0.125;
                 load.record_busy_time(0.125 * utilization);
-                load.update_factors(now, 1.0);
+                load.update_factors(now, 1.0, assignment_count);
             }
             (load.search_divisor.round(), load.overload_factor.round())
         };
-        assert_eq!(run_ticks(100, 0.45), (1.0, 1.0));
-        assert_eq!(run_ticks(3, 1.0), (13.0, 1.0));
-        assert_eq!(run_ticks(100, 0.7), (MAX_SEARCH_DIVISOR, 1.0));
+        assert_eq!(run_ticks(100, 0.45, 4.0), (1.0, 1.0));
+        assert_eq!(run_ticks(3, 1.0, 4.0), (13.0, 1.0));
+        assert_eq!(run_ticks(100, 0.7, 4.0), (MAX_SEARCH_DIVISOR, 1.0));
         assert_eq!(
-            run_ticks(20, 1.0),
+            run_ticks(20, 1.0, 4.0),
             (MAX_SEARCH_DIVISOR, MAX_OVERLOAD_FACTOR)
         );
-        assert_eq!(run_ticks(32, 0.1), (1.0, 1.0));
+        assert_eq!(run_ticks(32, 1.0, 40.0), (MAX_SEARCH_DIVISOR, 1.0));
+        assert_eq!(run_ticks(32, 0.1, 4.0), (1.0, 1.0));
     }
 }

@@ -400,8 +400,9 @@ impl State {
         }
         let requests = self.index.iter().map(|(_, request)| request);
         self.time_scale.unreported_count = requests.filter(|it| !it.has_snapshot).count();
-        self.load.update_factors(self.now, old_round_s);
-        let active_count = jobs.iter().map(|(_, workers)| workers.len()).sum();
+        let active_count: usize = jobs.iter().map(|(_, workers)| workers.len()).sum();
+        let assignment_count = self.assignments.count() as f64 / active_count.max(1) as f64;
+        (self.load).update_factors(self.now, old_round_s, assignment_count);
         self.time_scale.update_load(active_count, &self.load);
         let mut all_times = Vec::new();
         for (share, workers) in &jobs {

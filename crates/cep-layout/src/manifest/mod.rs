@@ -161,6 +161,11 @@ impl Manifest {
         }
     }
 
+    /// Returns whether every segment is one run, so that consecutive cells of a file are adjacent.
+    pub fn has_contiguous_segments(&self) -> bool {
+        self.sparse_extents.is_empty()
+    }
+
     fn get_sparse_extent(&self, segment: SegmentId) -> Option<&Extent> {
         let index = self
             .sparse_extents

@@ -304,9 +304,15 @@ impl Dispatcher {
             return;
         }
         let count = state.assignments[key].assignments.len();
+        let pause_s = state.get_time_scale(key).round_s * state.time_scale.get_scan_divisor();
+        let mut search_count =
+            (MAX_ASSIGNMENT_COUNT as f64 / state.load.search_divisor.powi(2)).ceil() as usize;
         for position in 0..count.min(MAX_ASSIGNMENT_COUNT.saturating_sub(count)) {
-            if let Some(draft) = search::search_second_source(state, key, position) {
-                let time = state.now + state.get_time_scale(key).round_s;
+            if search_count > 0
+                && let Some(draft) = search::search_second_source(state, key, position)
+            {
+                search_count -= 1;
+                let time = state.now + pause_s;
                 state.assignments.postpone_sharing(key, position, time);
                 draft.inspect(|draft| self.issue(state, key, draft));
             }

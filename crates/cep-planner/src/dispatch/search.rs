@@ -224,7 +224,12 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
     let source = Some(assignment.get_source())
         .filter(|&source| state.now >= assignment.share_at && state.peers.contains(source))?;
     let delay_rounds = SHARING_DELAY_ROUNDS[usize::from(state.get_time_scale(key).is_stretched())]
-        .max(state.time_scale.get_scan_divisor());
+        .max(
+            state
+                .time_scale
+                .get_scan_divisor()
+                .min(SHARING_DELAY_ROUNDS[1]),
+        );
     let is_late = state.now > assignment.due_at + round_s * delay_rounds;
     let budget_rounds = if is_late
         && !state

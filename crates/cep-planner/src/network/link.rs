@@ -58,9 +58,11 @@ impl Link {
 
     /// Returns the rate that `share` gets while all others keep their backlogs.
     pub fn get_fair_rate(&self, share: Share) -> f64 {
-        let job_count =
-            self.count_jobs(share.owner) + usize::from(self.find_backlog(share).is_err());
-        let total_weight = self.total_weight + self.get_missing_weight(share.owner);
+        let owned = self.get_backlogs(share.owner);
+        let is_new = owned.binary_search_by_key(&share, |it| it.0).is_err();
+        let job_count = owned.len() + usize::from(is_new);
+        let total_weight =
+            self.total_weight + u32::from(share.owner.weight.get()) * u32::from(owned.is_empty());
         let weight = f64::from(share.owner.weight.get());
         self.bytes_per_s * weight / f64::from(total_weight) / job_count as f64
     }
@@ -97,14 +99,15 @@ impl Link {
         (self.backlogs).binary_search_by_key(&share, |&(share, _)| share)
     }
 
-    fn count_jobs(&self, owner: Owner) -> usize {
+    fn get_backlogs(&self, owner: Owner) -> &[(Share, u64)] {
         let end = (self.backlogs).partition_point(|(share, _)| share.owner <= owner);
-        end - self.backlogs[..end].partition_point(|(share, _)| share.owner < owner)
+        let start = self.backlogs[..end].partition_point(|(share, _)| share.owner < owner);
+        &self.backlogs[start..end]
     }
 
     /// Returns the weight of `owner` if it has no backlog, and otherwise 0.
     fn get_missing_weight(&self, owner: Owner) -> u32 {
-        u32::from(owner.weight.get()) * u32::from(self.count_jobs(owner) == 0)
+        u32::from(owner.weight.get()) * u32::from(self.get_backlogs(owner).is_empty())
     }
 }
 

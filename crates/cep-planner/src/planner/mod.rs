@@ -266,7 +266,7 @@ impl Planner {
         if is_active {
             self.dispatcher.queue_periodic_searches(state);
         }
-        let interval_s = TICK_S
+        let interval_s = (TICK_S * state.time_scale.get_scan_divisor().sqrt())
             .clamp(state.periodic_round_s / 16.0, state.periodic_round_s / 2.0)
             .max(TICK_S / 100.0)
             .max(MIN_TICK_S_PER_PEER * state.histories.len() as f64);

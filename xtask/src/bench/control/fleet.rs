@@ -56,7 +56,7 @@ enum Timer {
     Holder(PeerIndex),
     Load,
     KillMachines,
-    RestartHolder(PeerIndex),
+    Start(PeerIndex),
     KillLeader,
 }
 
@@ -141,10 +141,13 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    /// Starts all tasks at time 0.
+    /// Starts all tasks of the jobs at time 0.
     pub fn start_tasks(&mut self) {
         for peer in self.arguments.holders..self.processes.len() {
-            self.start_process(peer);
+            match self.site.get_request(peer - self.arguments.holders).start {
+                Some(time) => self.timers.push(Reverse((time, Timer::Start(peer)))),
+                None => self.start_process(peer),
+            }
         }
         let timers = [
             (Some(LOAD_INTERVAL), Timer::Load),
@@ -255,7 +258,8 @@ impl<'a> Fleet<'a> {
             }
             return;
         };
-        if matches!(event, Event::Attached) {
+        let start = self.site.get_request(index).start;
+        if matches!(event, Event::Attached) && start.is_none() {
             self.measurements.record_attachment(now, index);
         }
         match event {
@@ -273,7 +277,12 @@ impl<'a> Fleet<'a> {
                 (self.measurements).record_assignments(now, index, assignments.len());
                 let task = &mut self.tasks[index];
                 task.report_interval = Duration::from_millis(report_interval_ms.into());
-                self.measurements.report_interval = task.report_interval;
+                if let Some(start) = start {
+                    let delays = &mut self.measurements.small_request_delays;
+                    delays.entry(index).or_insert(now - start);
+                } else if self.site.receivers[index].job == 0 {
+                    self.measurements.report_interval = task.report_interval;
+                }
                 revocations.iter().for_each(|it| task.revoke_cells(it));
                 for assignment in assignments {
                     self.add_assignment(now, peer, assignment);
@@ -542,7 +551,7 @@ impl<'a> Fleet<'a> {
                 self.timers.push(Reverse((now + LOAD_INTERVAL, timer)));
             }
             Timer::KillMachines => self.kill_machines(now),
-            Timer::RestartHolder(peer) => self.start_process(peer),
+            Timer::Start(peer) => self.start_process(peer),
             Timer::KillLeader => {
                 self.measurements.record_leader_kill(now);
                 self.actions.push_back(Action::KillLeader);
@@ -555,7 +564,7 @@ impl<'a> Fleet<'a> {
         let targets = peers.filter(|&peer| self.is_running(peer) && self.is_kill_target(peer));
         for peer in targets.collect::<Vec<_>>() {
             if peer < self.arguments.holders {
-                let timer = (now + RESTART_DELAY, Timer::RestartHolder(peer));
+                let timer = (now + RESTART_DELAY, Timer::Start(peer));
                 self.timers.push(Reverse(timer));
             } else if self.get_address(peer).is_some() {
                 self.incomplete_count -= usize::from(!self.processes[peer].is_complete);

@@ -1,5 +1,6 @@
 //! What the tasks observe, and its presentation.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use super::Arguments;
@@ -15,15 +16,20 @@ pub struct Measurements {
     /// The first acknowledgement of each task, and the time from then until its first assignment.
     acknowledged_at: Vec<Option<Duration>>,
     first_assignment_delays: Vec<Option<Duration>>,
+    /// The time from the start of each small request until its first assignment.
+    pub small_request_delays: HashMap<usize, Duration>,
     pub reassignment_delays: Vec<Duration>,
     pub completion_times: Vec<Duration>,
     leader_killed_at: Option<Duration>,
     /// The times of the attachments since the leader was killed.
     reattachment_times: Vec<Duration>,
+    /// The time of each receiver's first assignment after its attachment to the new leader.
+    replanned_at: HashMap<usize, Option<Duration>>,
     /// The attachments that no fault explains.
     repeated_attachment_count: u64,
     pub report_count: u64,
     assignment_count: u64,
+    /// The last one of the first job.
     pub report_interval: Duration,
     /// The counts of reports and of assignments at the last line of the timeline.
     sampled_counts: [u64; 2],
@@ -43,6 +49,7 @@ impl Measurements {
             self.acknowledged_at[task] = Some(now);
         } else if self.leader_killed_at.is_some() {
             self.reattachment_times.push(now);
+            self.replanned_at.insert(task, None);
         } else {
             self.repeated_attachment_count += 1;
         }
@@ -52,6 +59,9 @@ impl Measurements {
         self.assignment_count += count as u64;
         if let Some(start) = self.acknowledged_at[task].filter(|_| count > 0) {
             self.first_assignment_delays[task].get_or_insert(now - start);
+            if let Some(time) = self.replanned_at.get_mut(&task) {
+                time.get_or_insert(now);
+            }
         }
     }
 
@@ -87,6 +97,8 @@ pub fn print_summary(fleet: &Fleet<'_>, arguments: &Arguments) {
         "first assignment after that",
         list_times(&measurements.first_assignment_delays),
     );
+    let delays = measurements.small_request_delays.values();
+    print_quantiles("small request assigned", delays.copied().collect());
     print_quantiles("new source", measurements.reassignment_delays.clone());
     if let (Some(killed_at), Some(&first)) = (
         measurements.leader_killed_at,
@@ -95,6 +107,8 @@ pub fn print_summary(fleet: &Fleet<'_>, arguments: &Arguments) {
         println!("election: {:.2} s", (first - killed_at).as_secs_f64());
         let times = measurements.reattachment_times.iter();
         print_quantiles("attached after that", times.map(|&it| it - first).collect());
+        let times = measurements.replanned_at.values().flatten();
+        print_quantiles("assigned after that", times.map(|&it| it - first).collect());
     }
     print_quantiles("complete", measurements.completion_times.clone());
     let links = fleet.get_links();

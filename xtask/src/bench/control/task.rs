@@ -162,9 +162,11 @@ impl Task {
             let arrived = RangeSet::from_iter(ranges.flat_map(|it| self.missing.iter_within(it)));
             if !arrived.is_empty() {
                 self.held_count += arrived.count();
-                self.missing = self.missing.subtract(&arrived);
-                self.held = self.held.union(&arrived);
-                self.progress.completed_cells = self.progress.completed_cells.union(&arrived);
+                for range in &arrived {
+                    self.missing.remove(range.clone());
+                    self.held.insert(range.clone());
+                    self.progress.completed_cells.insert(range);
+                }
             }
             cells.remove(0..end);
         }

@@ -1,9 +1,11 @@
 //! The jobs of a site. Half of all tasks read one version with `mixed` selections.
 //!
-//! The other jobs have Zipf sizes and a version each, and are `disjoint`, `hotspot` or `basins`.
+//! The other jobs have Zipf sizes and a version each, and are `disjoint`, `hotspot` or `basins`. Each
+//! host also makes one small request.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use cep_core::catalog::{Inventory, SealedVersion};
@@ -15,6 +17,10 @@ use rayon::prelude::*;
 
 use super::Arguments;
 use crate::bench::metadata::run_generator;
+
+const SMALL_REQUEST_BYTES: u64 = 64 << 10;
+/// The time within which the small requests start, and the same with `--short`.
+const SMALL_REQUEST_PERIODS: [Duration; 2] = [Duration::from_secs(60), Duration::from_secs(8)];
 
 /// Prints one workload per job. A field has 2.1 GB, and the mean request about 8 GB.
 const GENERATOR: &str = "
@@ -59,6 +65,8 @@ pub struct Request {
     pub job: usize,
     pub host: usize,
     pub selection: Arc<Selection>,
+    /// Set for a small request, which starts later than the jobs and is a receiver of its own.
+    pub start: Option<Duration>,
 }
 
 impl Request {
@@ -118,6 +126,7 @@ pub fn generate_site(arguments: &Arguments) -> Result<Site> {
             Ok(Request {
                 job,
                 host: 0,
+                start: None,
                 selection: create_selection(worker.extent.clone())?,
             })
         };
@@ -130,10 +139,19 @@ pub fn generate_site(arguments: &Arguments) -> Result<Site> {
     for (index, request) in site.receivers.iter_mut().enumerate() {
         request.host = index / arguments.tasks_per_host;
     }
-    if arguments.agents {
-        for tasks in std::mem::take(&mut site.receivers).chunks(arguments.tasks_per_host) {
-            delegate_tasks(&mut site, tasks)?;
+    for tasks in std::mem::take(&mut site.receivers).chunks(arguments.tasks_per_host) {
+        match arguments.agents {
+            true => delegate_tasks(&mut site, tasks)?,
+            false => site.receivers.extend_from_slice(tasks),
         }
+        let offset = rng.random_range(0..workloads[0].dataset_bytes - SMALL_REQUEST_BYTES);
+        let period = SMALL_REQUEST_PERIODS[usize::from(arguments.short)];
+        site.receivers.push(Request {
+            job: 0,
+            host: tasks[0].host,
+            selection: create_selection((offset..offset + SMALL_REQUEST_BYTES).into())?,
+            start: Some(period.mul_f64(rng.random())),
+        });
     }
     Ok(site)
 }
