@@ -73,18 +73,16 @@ impl Monitor {
             self.watcher.handle_remounts(is_remounted);
         }
         let mut segments = self.take_next_segments();
-        for key in std::mem::take(&mut *self.store.newly_damaged.lock()) {
-            self.damage_ages.entry(key).or_default();
-        }
+        self.record_new_damage();
         self.test_untested_groups();
         let damaged = self.advance_damage_ages();
         segments.extend(damaged.keys());
-        segments.extend(self.watcher.take_changed_segments(
-            &self.store,
-            self.mounts.table(),
-            &mut self.runner,
-        ));
         self.check_changed_files(segments);
+        // One command can delete thousands of files, so the search goes on while it finds damage.
+        while self.record_new_damage() {
+            let segments = self.take_next_segments();
+            self.check_changed_files(segments);
+        }
         self.announce_identified_files();
         self.retry_damaged_groups(damaged);
         let store = self.store.clone();
@@ -105,7 +103,27 @@ impl Monitor {
         self.runner.run_jobs([job].into());
     }
 
+    /// Returns whether a segment has become damaged since the last call.
+    fn record_new_damage(&mut self) -> bool {
+        let previous_count = self.damage_ages.len();
+        for key in std::mem::take(&mut *self.store.newly_damaged.lock()) {
+            self.damage_ages.entry(key).or_default();
+        }
+        self.damage_ages.len() > previous_count
+    }
+
+    /// Returns the next segments of the poll, and the next ones that inotify has named.
     fn take_next_segments(&mut self) -> BTreeSet<(VersionId, CopyKey)> {
+        let mut segments = self.advance_cursor();
+        segments.extend(self.watcher.take_changed_segments(
+            &self.store,
+            self.mounts.table(),
+            &mut self.runner,
+        ));
+        segments
+    }
+
+    fn advance_cursor(&mut self) -> BTreeSet<(VersionId, CopyKey)> {
         let (first_version, first_segment) = std::mem::take(&mut self.cursor);
         let mut segments = BTreeSet::new();
         let ids = self

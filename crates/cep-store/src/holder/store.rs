@@ -270,7 +270,10 @@ impl HolderStore {
                     .lock()
                     .insert(segment.bound.source.path.clone());
             }
-            self.examine_file(version, segment, &mut DurabilityCache::default());
+            // A missing file keeps its last durability. Its examination would read the mount table.
+            if !segment.health.lock().is_source_missing {
+                self.examine_file(version, segment, &mut DurabilityCache::default());
+            }
             self.record_health_change(version);
         }
         if !segment.is_intact() {

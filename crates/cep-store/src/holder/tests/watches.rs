@@ -75,6 +75,25 @@ fn next_step_finds_a_deleted_and_a_truncated_file() {
 }
 
 #[test]
+fn one_step_finds_many_changes_without_an_event() {
+    let (fixture, mut monitor, directory) = watch_files();
+    // inotify reports nothing about a change through another directory.
+    let link = fixture.directory.path().join("link");
+    for entry in fs::read_dir(directory).unwrap() {
+        fs::hard_link(entry.unwrap().path(), &link).unwrap();
+        File::create(&link).unwrap();
+        fs::remove_file(&link).unwrap();
+    }
+
+    monitor.run_step();
+
+    assert_eq!(
+        list_segments(&fixture, Absence::Damaged),
+        (0..FILE_COUNT).into()
+    );
+}
+
+#[test]
 fn move_of_an_ancestor_is_found_and_the_new_directory_is_watched() {
     let (fixture, mut monitor, directory) = watch_files();
     let (ancestor, moved) = (
