@@ -40,6 +40,7 @@ A model that wrote none of these changes read them, and ran nothing. The other `
 | Test | Change | Verdict |
 |---|---|---|
 | `refused_rerun_prints_acknowledged.py` | None, but active requests no longer evict an ended one | **It no longer detects AN5.** It checks that the acknowledged ID is listed, which the ended record now satisfies. It should require that there is no `acknowledged` event. It also registers 512,000 requests, but is in the suite `extended` |
+| The same, after that change | Any `acknowledged` event fails it | Stricter than the first version, which accepted an event with a listed ID. Its control had stopped checking that the ID is listed, and does so again. Read, not run |
 | `refused_registration_stalls_as_no_leader.py`, `refused_rerun_never_confirms_loss.py` | 512,000 requests in place of 100,000; suite `idle` | The assertions are as strict. **The default CI no longer runs them,** so only a unit test of the table covers the refusal. The rerun no longer meets a dropped record |
 | `core_harness.py` | More clients and attempts; the count comes from `cep status` | As strict. It still raises unless the table is full |
 | `evicted_cancellation_resumes_request.py` | A registration causes the eviction | Stricter: it asserts that the record is gone |

@@ -27,7 +27,7 @@ listing = cluster.run_command("requests", "--json").stdout
 are_listed = [event["request_id"] in listing for event in list_events(run, "acknowledged")]
 print(f"acknowledged ID is listed: {are_listed}; {describe_run(run, run.started_at)}")
 if get_parameter("VARIANT", "") == "acknowledgement":
-    sys.exit(int(bool(are_listed) != IS_CONTROL))
+    sys.exit(int(bool(are_listed) != IS_CONTROL or not all(are_listed)))
 if run.get_summary().get("state") != "unavailable" and "512000 active requests" not in str(run.get_summary().get("error")):
     sys.exit(1)
 run.process.wait(30)
