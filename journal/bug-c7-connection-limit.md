@@ -14,6 +14,25 @@ The first fix stopped accepting until a connection was unused. A model tester (`
 
 **Tests.** `holder_that_closes_connections_at_its_limit_is_not_reported`, `core/node_connection_limit_causes_false_reports.py`.
 
-**Open again.** At 057be4fc the script failed in 5 of 6 runs: one of the 300 workers reported the node, and the downloads took 213 to 229 s. The run that passed took 118 s.
-It passed in 3 of 3 runs with `order_unshared=true`, which has fewer workers pull at once, and in one run of 8dccc11 (108 s). So that order had hidden a regression since
-8dccc11. It is not traced. The listener now ends a connection by dropping a task of the executor, and the send queue orders responses by share; both are untested suspects.
+## The second time
+
+At 057be4fc the script failed in 5 of 6 runs: one of the 300 workers reported the node, and the downloads took 213 to 229 s. In two runs of 4cb6b50 on a busier machine, several did. It passed in one run of 8dccc11 (108 s),
+and with `order_unshared=true`, which has fewer workers pull at once.
+
+**Trace.** The node's counters showed 130 to 140 accepted connections per second for the whole run, so a connection lasted 0.35 s, and 32% of the link was payload.
+The holder monitor had replaced the fix above, and nothing took its place: a closure was an error, after which only strong evidence counts, and the next connection was
+often closed before its response too. Every reply was prompt, so the workers had few late answers to report, and the throttle did not hold.
+
+**Wrong guesses.** Neither the executor's tasks nor the order of the send queue had to change. Which commit has let more workers pull at once was not bisected.
+
+| Option | Result |
+|---|---|
+| Protect each connection for some seconds, and let the others wait in the listener's queue | Not built. The waits would be late answers, but without a leader, 300 workers and 48 connections of 4 s make a cycle of 25 s, and pings wait too |
+| Refuse new connections before the handshake | Not built. It needs a retry timer in the pool, and a second rule for rotation |
+| Take any closure of an answering connection for a late answer | Not built. A crash looks the same, and would throttle a dead node |
+| **The node says that it evicts the connection** | One message. It is a refusal, which was strong evidence already, and the worker reports it like a late answer. The monitor is unchanged |
+
+**Result.** 6 of 6 runs pass, in 101 to 121 s on a busy machine. The node accepts 3 to 15 connections per second and has about 30, and 93% of the link is payload.
+The two effects of the message were not measured separately.
+
+**Limits.** The message is lost if the socket is full, or if a reset overtakes it. Without a leader nothing limits the receivers, and that case was not run.

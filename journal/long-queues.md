@@ -56,13 +56,42 @@ Ten concurrent runs each, on a busy machine.
 No worker exited with 3. The run with 24% had a queue of 44 s, and no capture. `status_names_paused_holder_late.py` passed 10 of 10 too: a session was checked
 only every 6 s, so it lasted 12 s if a heartbeat had followed its last message.
 
+## Longer pauses
+
+Captures behind the queue of the same workload, at 4cb6b50. A pause of 60 s gave a queue of 53 s and 24% payload in both runs. **One of 120 s gave a queue of 232 s, and 19 workers
+exited with a false status 3.** Up to 90% of the link was SYN-ACKs. There were three causes.
+
+| Cause | Change |
+|---|---|
+| Without replicas, each worker pinged every 6 s, and admitted itself on a fixed schedule. A connection that waits for 5 s costs ten SYN-ACKs, so the load rose with the queue | Both periods are at least 16 round trips of the worker's last answered ping. Only a recent ping permits the short period. Silence slows nothing, or a partitioned holder would keep the pings from a healthy one |
+| A resumed leader counted its own pause as the holders' silence, and told the workers so just before it lost its term. Workers pass on no throttle of an unresponsive node, so the next leader had none, and 8 s later all 96 connected. That was the untraced run with 24% | The gates skip a pause of the leader. A worker also passes on the throttle of an unresponsive node that has answered it |
+| The first version counted the backoff from the answered ping. Behind a queue of 45 s it had nearly ended when the reply came, and 15 further pings followed before the next one | It counts from the last ping that was sent |
+
+With the first change alone, two pauses of 120 s had queues of 8 and 10 s, and 57 and 62% payload. But 3 of 7 pauses of 14 s failed, one with 7% payload and three exits with 3.
+A log of each worker's reasons for a suspicion showed the second cause in a failed run. The last two changes were measured only together:
+
+| Pause | Passed | Payload | Longest queue | Runs with temporary reports |
+|---|---|---|---|---|
+| 14 s | 7 of 7 | 55 to 61% | 4 to 10 s | 2, both from a suspicion that preceded the pause |
+| 120 s | 3 of 3 | 57 to 62% | 8 to 9 s | All |
+
+**Temporary reports remain in a long pause.** With no replica, each of 96 workers would need a reply of each of 6 holders within 20 s. At 290 bytes for a ping, that is 70% of the link
+before any retransmission. A ping over UDP would cost a third of that and have no SYN-ACKs, but passes no TCP tunnel. Not tried.
+
+## A lost file without a leader
+
+A queued worker learned of lost files from the leader's lost cells alone. In `queued_workers_miss_deleted_file_without_leader.py`, 31 of 32 readers had no report after 35 s.
+A fetch of the list by every waiter costs a handshake each, whenever a node has any fault. The replicas already forward lists to workers that are cut off, so a queued worker without a leader
+now asks them when the revision changes. If none answers, it pings anyway, and fetches the list itself after a prompt reply. All 32 report within 22.1 s in two runs.
+The replicas forward at most 1,024 runs.
+
 ## Cost
 
 The link model at scale `small`, 8 workloads with 2 seeds each, against 8dccc11: the makespan changes by -0.9 to +3.6%, and by +0.7% on average. That includes seven unrelated commits.
 
 ## What remains
 
-- Unthrottled pings have no backoff before their first reply, because a report must be withdrawn within 10 s. 96 workers and 6 holders offer 25 kB/s or more. If nothing has throttled the holders, or the leader is absent for a minute,
+- Unthrottled pings have no backoff before their first reply, because a report must be withdrawn within 10 s. 96 workers and 6 holders offer 25 kB/s or more. If nothing has throttled the holders,
   an unbounded queue can grow until heartbeats are 20 s apart. An untried fix: the replicas know each heartbeat's delay, so workers could space their pings by it.
 - `cep-core/src/monitor` has 1,008 lines without its tests, its module file and the adapter for block lists, of which about 790 are code, and 9 durations. The limit is 900 lines.
   Each remaining rule has a test, so meeting it means dropping one: successors at an address, forwarded lists, or withdrawals of queued holders.

@@ -252,6 +252,8 @@ pub enum FromSource {
     Absences(Absences),
     /// Precedes a response of a holder that has no session. The receiver renews that holder's lease.
     RenewLease,
+    /// Refuses all pending pulls. The source closes the connection, since it has too many.
+    Evicted,
 }
 
 /// A source's answer to a probe, or to a ping.

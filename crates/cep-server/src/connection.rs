@@ -20,14 +20,14 @@ use cep_messages::share::Owner;
 use cep_transport::{
     Connection, FrameReader, FrameWriter, Role, answer_ping, count_undelivered_bytes,
 };
-use futures_util::StreamExt;
 use futures_util::future::{AbortHandle, Abortable, BoxFuture, OptionFuture, abortable};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::contention::WaitingConnection;
-use super::listener::LastUse;
+use super::listener::SharedUsage;
 use super::memory::{ConnectionMemory, Reservation};
 use super::origin::RelayOrigin;
 use super::response::Response;
@@ -139,7 +139,7 @@ impl BlockedWrite {
 
 struct Responder<'a> {
     state: &'a ServerState,
-    last_use: LastUse,
+    usage: SharedUsage,
     /// The owner of all its pulls, unless the receiver is a node, which also pulls for others.
     owner: Option<Owner>,
     reader: FrameReader,
@@ -157,9 +157,9 @@ struct Responder<'a> {
 pub(super) async fn serve_connection(
     socket: TcpStream,
     state: Arc<ServerState>,
-    last_use: LastUse,
+    usage: SharedUsage,
 ) {
-    match answer_requests(socket, &state, last_use).await {
+    match answer_requests(socket, &state, usage).await {
         Ok(()) | Err(ServeError::Transport(cep_transport::Error::Closed)) => {}
         Err(error) => tracing::debug!("closing an inbound connection: {error}"),
     }
@@ -168,13 +168,13 @@ pub(super) async fn serve_connection(
 async fn answer_requests(
     socket: TcpStream,
     state: &ServerState,
-    last_use: LastUse,
+    usage: SharedUsage,
 ) -> Result<(), ServeError> {
     let Some(socket) = answer_ping(socket, || state.get_probe_reply()).await? else {
         return Ok(());
     };
     let connection = state.endpoint.accept(socket, MAX_REQUEST_FRAME_BYTES);
-    let mut responder = Responder::new(state, connection.await?, last_use);
+    let mut responder = Responder::new(state, connection.await?, usage);
     let check = poll_fn(|context| responder.poll_requests(context)).await?;
     responder.discard_pulls();
     // The receiver waits until the connection is closed.
@@ -210,16 +210,26 @@ fn check_size(blocks: &[BlockRequest]) -> Result<(), ServeError> {
     Ok(())
 }
 
+impl Drop for Responder<'_> {
+    /// An eviction refuses the pending pulls, so that their receiver does not take it for a failure of the path.
+    fn drop(&mut self) {
+        if !self.pulls.is_empty() && self.usage.lock().is_evicted {
+            // It cannot wait for a full socket, whose receiver has bytes to read anyway.
+            let _ = self.writer.send(&FromSource::Evicted).now_or_never();
+        }
+    }
+}
+
 impl<'a> Responder<'a> {
-    fn new(state: &'a ServerState, mut connection: Connection, last_use: LastUse) -> Self {
+    fn new(state: &'a ServerState, mut connection: Connection, usage: SharedUsage) -> Self {
         connection
             .writer
             .set_max_frame_bytes(MAX_RESPONSE_FRAME_BYTES);
         let (now, identity) = (Instant::now(), &connection.identity);
-        *last_use.lock() = Some(now.into_std());
+        usage.lock().used_at = now.into_std();
         Self {
             state,
-            last_use,
+            usage,
             owner: (identity.role != Role::Node).then(|| identity.get_owner()),
             ticket: state.send_queue.create_ticket(connection.writer.get_ref()),
             reader: connection.reader,
@@ -292,7 +302,7 @@ impl<'a> Responder<'a> {
         request: ToSource,
         now: Instant,
     ) -> Result<Option<Check>, ServeError> {
-        *self.last_use.lock() = Some(now.into_std());
+        self.usage.lock().used_at = now.into_std();
         // An aborted operation remains until it is polled.
         if self.pulls.len().max(self.operations.len() / 2) >= MAX_PENDING_PULL_COUNT {
             return Err(ServeError::TooManyPulls);

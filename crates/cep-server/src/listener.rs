@@ -20,14 +20,20 @@ const MAX_HOLDER_CONNECTION_COUNT: usize = 32_768;
 /// The pause after a failed accept, such as for lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// The time of a connection's last request, or none until it has authenticated.
-///
-/// An unfinished handshake counts as used at its start: closing it first would only repeat it.
-pub(super) type LastUse = Arc<Mutex<Option<Instant>>>;
+/// What a connection shares with the listener.
+pub(super) struct Usage {
+    /// The time of its last request or of its handshake. An unfinished handshake counts as used at
+    /// its start: closing it first would only repeat it.
+    pub used_at: Instant,
+    /// Set before the listener drops its task to make room for another.
+    pub is_evicted: bool,
+}
+
+pub(super) type SharedUsage = Arc<Mutex<Usage>>;
 
 pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerState>) {
     let (end_sender, mut ended_ids) = mpsc::unbounded_channel();
-    let mut connections: FxHashMap<u64, (Instant, LastUse, ConnectionTask)> = FxHashMap::default();
+    let mut connections: FxHashMap<u64, (SharedUsage, ConnectionTask)> = FxHashMap::default();
     for id in 0.. {
         let socket = tokio::select! {
             Some(id) = ended_ids.recv() => {
@@ -46,20 +52,23 @@ pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerS
         if connections.len() >= get_connection_limit(&state) {
             let oldest = connections
                 .iter()
-                .min_by_key(|(_, (accepted_at, last_use, _))| {
-                    last_use.lock().unwrap_or(*accepted_at)
-                });
-            if let Some((&oldest_id, _)) = oldest {
+                .min_by_key(|(_, (usage, _))| usage.lock().used_at);
+            if let Some((&oldest_id, (usage, _))) = oldest {
+                usage.lock().is_evicted = true;
                 connections.remove(&oldest_id);
             }
         }
-        let (last_use, end_sender) = (LastUse::default(), end_sender.clone());
-        let serve = connection::serve_connection(socket, state.clone(), last_use.clone());
+        let usage = Arc::new(Mutex::new(Usage {
+            used_at: Instant::now(),
+            is_evicted: false,
+        }));
+        let end_sender = end_sender.clone();
+        let serve = connection::serve_connection(socket, state.clone(), usage.clone());
         let task = spawn_connection(
             &Handle::current(),
             serve.map(move |()| _ = end_sender.send(id)),
         );
-        connections.insert(id, (Instant::now(), last_use, task));
+        connections.insert(id, (usage, task));
     }
 }
 

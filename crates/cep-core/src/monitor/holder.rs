@@ -133,6 +133,11 @@ impl HolderState {
         }
     }
 
+    /// Returns whether it knows of a fault that its list of `version` may lack.
+    pub fn is_list_outdated(&self, version: VersionId) -> bool {
+        self.revision.is_some() && self.lists.get(&version).is_none_or(|list| list.has_changed)
+    }
+
     /// Returns when its lease was found expired, if that is still valid evidence.
     pub fn get_loss_time(&self, now: Duration) -> Option<Duration> {
         (self.expired_at).filter(|&expired_at| now < expired_at + SUSPICION_TIMEOUT)

@@ -69,7 +69,7 @@ pub struct HolderMonitor {
     query_sent_at: Duration,
     /// Whether a watch has needed the holders' revisions since the last query.
     needs_revisions: bool,
-    /// The lists that watches have needed since then, and whose holders do not answer this process.
+    /// The lists that watches have needed since then, and cannot fetch from their holders.
     pub(super) needed_lists: BTreeSet<(NodeId, VersionId)>,
     /// The running time of the last path timeout, which may be part of a partition.
     pub(super) path_timeout_at: Option<Duration>,
@@ -89,6 +89,11 @@ impl HolderMonitor {
     /// Returns whether `node` has sent this process a reply within the last `duration`.
     pub fn has_replied(&self, node: NodeId, duration: Duration) -> bool {
         (self.holders.get(&node)).is_some_and(|it| is_recent(it.heard_at, self.time, duration))
+    }
+
+    /// Returns the start and the round trip of the latest ping that `node` has answered, or zeros.
+    pub fn get_ping_reply(&self, node: NodeId) -> (Duration, Duration) {
+        (self.holders.get(&node)).map_or_else(Default::default, |holder| holder.ping_reply)
     }
 
     /// Returns when the lease of `node` was found expired, if that is still valid evidence.
@@ -112,8 +117,8 @@ impl HolderMonitor {
         holder.add_reply(time, is_answer, !is_prompt);
     }
 
-    /// Some leaves from `node` have passed their proof.
-    pub fn handle_verified_block(&mut self, now: Duration, node: NodeId) {
+    /// Some leaves from `node` have passed their proof, or it has refused its pulls.
+    pub fn handle_complete_response(&mut self, now: Duration, node: NodeId) {
         let (holder, time) = self.get_holder(now, node);
         holder.add_reply(time, true, true);
     }
@@ -217,8 +222,8 @@ impl HolderMonitor {
             let list = holder.get_list(time, forwarded.version);
             let requested_at = Some(forwarded.requested_at);
             if list.valid_at.max(list.forwarded_at) < requested_at {
-                (list.absences, list.forwarded_at) =
-                    (forwarded.absences.clone().into(), requested_at);
+                (list.absences, list.forwarded_at, list.has_changed) =
+                    (forwarded.absences.clone().into(), requested_at, false);
             }
         }
     }

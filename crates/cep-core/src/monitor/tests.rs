@@ -269,7 +269,7 @@ fn failure_ends_only_with_strong_evidence() {
         reader.send_reply(Some(2), true);
         assert!(!reader.monitor.is_failing(NODE));
         reader.monitor.handle_error(reader.now, NODE);
-        reader.monitor.handle_verified_block(reader.now, NODE);
+        reader.monitor.handle_complete_response(reader.now, NODE);
         assert!(!reader.monitor.is_failing(NODE));
     }
 }
@@ -303,7 +303,7 @@ fn test_follows_a_ping_reply_and_withdraws_the_report() {
     assert_eq!(find_test(&reader), Some(expected));
 
     reader.send_reply(Some(0), false);
-    reader.monitor.handle_verified_block(reader.now, NODE);
+    reader.monitor.handle_complete_response(reader.now, NODE);
     assert!(reader.run(1).reported.is_empty());
 }
 
@@ -347,7 +347,7 @@ fn listed_range_is_lost_only_for_a_final_reason() {
 fn change_of_the_fault_does_not_restart_the_clock() {
     let mut reader = Reader::new(&[false]);
     reader.run(19);
-    reader.monitor.handle_verified_block(reader.now, NODE);
+    reader.monitor.handle_complete_response(reader.now, NODE);
     reader.absences = Some(Absences::default());
     assert!(reader.run(5).unsupported.is_empty());
     reader.refuse_segment(Absence::Blocked);

@@ -301,6 +301,7 @@ impl AvailabilityWatch {
         if waited >= QUERY_INTERVAL {
             monitor.request_liveness(now, needs_revisions);
         }
+        let lost = scope.lost_by_leader.map(|_| lost);
         self.request_evidence(now, monitor, leaves, missing, lost);
         for (id, node) in successors {
             let mut successor = self.holders[&node].clone();
@@ -417,15 +418,16 @@ impl AvailabilityWatch {
     }
 
     /// Asks each holder for the cheapest evidence that the verdict lacks. A ping precedes a list and a
-    /// test, so a holder that does not answer gets no handshake. A leader has no holder for `lost`.
+    /// test, so a holder that does not answer gets no handshake. The leader, if any, has no holder for `lost`.
     fn request_evidence(
         &self,
         now: Duration,
         monitor: &mut HolderMonitor,
         leaves: &impl LeafMap,
         missing: &RangeSet,
-        lost: RangeSet,
+        lost: Option<RangeSet>,
     ) {
+        let (has_leader, lost) = (lost.is_some(), lost.unwrap_or_default());
         // A position whose clock would continue is reported as soon as its holder is suspect.
         let resumable = self.were_listed.intersect(missing);
         let (version, unsupported) = (self.version, &self.verdict.unsupported.union(&resumable));
@@ -436,7 +438,13 @@ impl AvailabilityWatch {
             .union(&lost);
         for (&node, holder) in &self.holders {
             let is_decisive = holder.positions.intersects(unsupported);
-            let is_skipped = holder.is_queued && (holder.is_suspect || !is_decisive)
+            // Without a leader's lost cells, only its list shows what a saturated holder lacks.
+            let state = &monitor.holders[&node];
+            let is_outdated = holder.is_queued && !has_leader && state.is_list_outdated(version);
+            let is_idle = state.is_prompt && monitor.has_replied(node, TEST_INTERVAL);
+            (monitor.needed_lists).extend(is_outdated.then_some((node, version)));
+            let is_skipped = holder.is_queued
+                && (holder.is_suspect || !(is_decisive || is_outdated && is_idle))
                 || holder.is_failing && !is_decisive
                 || !holder.positions.intersects(missing);
             let Some(address) = holder.address.filter(|_| !is_skipped) else {

@@ -233,7 +233,7 @@ impl Model {
             self.monitor.handle_reply(now, node, reply);
         }
         if has_block {
-            self.monitor.handle_verified_block(now, node);
+            self.monitor.handle_complete_response(now, node);
         }
     }
 
@@ -259,7 +259,7 @@ impl Model {
                 );
             }
             MonitorAction::Test(test) if is_running(test.node) => {
-                self.monitor.handle_verified_block(self.now, test.node);
+                self.monitor.handle_complete_response(self.now, test.node);
             }
             _ => {}
         }

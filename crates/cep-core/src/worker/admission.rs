@@ -10,7 +10,7 @@ use cep_messages::dispatch::{ThrottledSource, WorkerReport};
 
 use super::window::STARVED_TIMER_DELAY;
 use super::{Action, Worker};
-use crate::monitor::{CHECK_INTERVAL, HolderMonitor, SUSPICION_TIMEOUT};
+use crate::monitor::{CHECK_INTERVAL, HolderMonitor, SUSPICION_TIMEOUT, UNAVAILABLE_THRESHOLD};
 
 /// The time for which a silent node that has queued this worker may still answer its pulls.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
@@ -28,6 +28,11 @@ const PING_COUNT: u64 = 6;
 /// Without a leader, the number of a node's receivers doubles in this time. The handshakes of all
 /// waiters at once would keep its heartbeats from a slow link for longer than its lease.
 const DOUBLING_PERIOD: Duration = Duration::from_secs(10);
+/// Behind a queue, that period and the interval of pings are at least one round trip of a ping for each
+/// [`PING_COUNT`] receivers, up to this many. A fixed rate would let the queue grow without bound: a
+/// ping that waits in it for 5 s costs the link ten SYN-ACKs.
+const MAX_BACKOFF_ROUND_TRIPS: u64 = 16;
+const MAX_PING_BACKOFF: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct ThrottledSources {
@@ -37,8 +42,13 @@ pub(super) struct ThrottledSources {
     announced_nodes: BTreeSet<NodeId>,
     /// The number of the interval in which suspect nodes were last pinged.
     ping_period: u64,
+    pinged_at: Option<Duration>,
+    /// The start and the round trip of the latest answered ping of any of them. They may share a link.
+    ping_reply: (Duration, Duration),
     /// Whether the list is from an earlier session, and the current leader has yet to learn of it.
     is_inherited: bool,
+    /// The sources that have closed a connection at their limit since the last check.
+    evicting_sources: BTreeSet<SocketAddr>,
 }
 
 impl ThrottledSources {
@@ -68,12 +78,32 @@ impl ThrottledSources {
         (self.expires_at, self.is_inherited) = (now + SUSPICION_TIMEOUT, true);
     }
 
-    /// Takes the slots that are due without a leader. `seed` gives this worker a position in each queue.
+    /// Returns the shortest period of any load that all waiters add to a path with `round_trip`.
+    fn get_backoff(&self, round_trip: Duration) -> Duration {
+        let receiver_counts = self.sources.values().map(|source| source.receiver_count);
+        let factor = receiver_counts.max().unwrap_or_default() / PING_COUNT;
+        match round_trip >= CONGESTED_ROUND_TRIP {
+            true => round_trip * factor.min(MAX_BACKOFF_ROUND_TRIPS) as u32,
+            false => Duration::ZERO,
+        }
+    }
+
+    /// Returns whether the backoff after the last ping has ended. `seed` spreads those of the waiters.
+    fn is_ping_allowed(&self, now: Duration, seed: u64) -> bool {
+        let backoff = self.get_backoff(self.ping_reply.1).min(MAX_PING_BACKOFF);
+        let backoff = backoff.mul_f64(0.25 + (seed % 97) as f64 / 64.0);
+        self.pinged_at.is_none_or(|time| now >= time + backoff)
+    }
+
+    /// Takes the slots that are due without a leader. Only a recent ping shows that a link has room.
     fn admit_in_turn(&mut self, now: Duration, seed: u64) {
+        let (sent_at, mut round_trip) = self.ping_reply;
+        if now >= sent_at + round_trip + SUSPICION_TIMEOUT {
+            round_trip = round_trip.max(SUSPICION_TIMEOUT);
+        }
+        let period = DOUBLING_PERIOD.max(self.get_backoff(round_trip));
         for source in self.sources.values_mut() {
-            let position = (seed ^ source.node.0) % source.receiver_count.max(1);
-            let delay = DOUBLING_PERIOD.mul_f64((position as f64 + 1.0).log2());
-            source.is_admitted |= now >= self.expires_at + delay;
+            source.is_admitted |= now >= self.expires_at + get_turn_delay(source, period, seed);
         }
     }
 
@@ -91,6 +121,13 @@ impl ThrottledSources {
     }
 }
 
+/// Returns when a waiter takes a slot of `source`, if their number doubles in each `period`. `seed` gives
+/// it a position in the queue.
+fn get_turn_delay(source: &ThrottledSource, period: Duration, seed: u64) -> Duration {
+    let position = (seed ^ source.node.0) % source.receiver_count.max(1);
+    period.mul_f64((position as f64 + 1.0).log2())
+}
+
 impl Worker {
     pub(super) fn handle_throttled(&mut self, now: Duration, sources: &[ThrottledSource]) {
         self.throttled.sources = sources.iter().map(|&it| (it.address, it)).collect();
@@ -98,8 +135,16 @@ impl Worker {
         self.leave_queued_sources(now);
     }
 
+    /// The source at `address` has refused its pulls at its connection limit. Like a late answer, that
+    /// shows that it has too many receivers.
+    pub fn handle_eviction(&mut self, address: SocketAddr) {
+        self.throttled.evicting_sources.insert(address);
+    }
+
     /// The periodic part, which precedes every probe and test.
-    pub(super) fn check_admission(&mut self, now: Duration) {
+    pub(super) fn check_admission(&mut self, now: Duration, monitor: &HolderMonitor) {
+        let replies = (self.throttled.sources.values()).map(|it| monitor.get_ping_reply(it.node));
+        self.throttled.ping_reply = replies.fold(self.throttled.ping_reply, Ord::max);
         let has_leader = self.leader.has_leader(now);
         if !has_leader {
             self.throttled.admit_in_turn(now, self.seed);
@@ -118,13 +163,12 @@ impl Worker {
         let mut addresses = self.sources.take_late(now);
         // A starved worker causes its late answers itself.
         addresses.retain(|_| self.timer_delay < STARVED_TIMER_DELAY);
+        addresses.extend(std::mem::take(&mut self.throttled.evicting_sources));
         let is_reported = self.reporter.is_synchronized();
         if is_reported && std::mem::take(&mut self.throttled.is_inherited) {
-            let responsive = self
-                .throttled
-                .sources
-                .values()
-                .filter(|it| !it.is_unresponsive);
+            let responsive = self.throttled.sources.values().filter(|it| {
+                !it.is_unresponsive || monitor.has_replied(it.node, UNAVAILABLE_THRESHOLD)
+            });
             addresses.extend(responsive.map(|source| source.address));
         }
         if is_reported && !addresses.is_empty() {
@@ -135,11 +179,12 @@ impl Worker {
 
     /// The leader learns only of the paths that are in use, so no report rests on its judgement alone. A
     /// worker pings the throttled nodes that it suspects, and tells the leader of those that answer.
+    /// Without a leader it also pings those whose slot only awaits a prompt reply.
     pub(super) fn verify_throttled_nodes(&mut self, now: Duration, monitor: &mut HolderMonitor) {
         let period = (now.as_millis() as u64 + self.seed % PING_INTERVAL_MS) / PING_INTERVAL_MS;
         let is_due = std::mem::replace(&mut self.throttled.ping_period, period) + 1 == period;
         let (sources, verdict) = (self.leader.queued_nodes.values(), self.watch.get_verdict());
-        if is_due && !verdict.unsupported.is_empty() {
+        if is_due && self.throttled.is_ping_allowed(now, self.seed) {
             let suspects = self.watch.iter_suspect_holders(&verdict.unsupported);
             let mut pinged =
                 Vec::from_iter(suspects.filter_map(|node| self.leader.queued_nodes.get(&node)));
@@ -147,12 +192,22 @@ impl Worker {
             if self.leader.has_leader(now) {
                 pinged
                     .retain(|it| turn.is_multiple_of(it.waiter_count.div_ceil(PING_COUNT).max(1)));
-            } else if !pinged.is_empty() {
+            } else {
+                if pinged.is_empty() {
+                    let waited = now.saturating_sub(self.throttled.expires_at);
+                    let has_turn =
+                        |it: &_| waited >= get_turn_delay(it, DOUBLING_PERIOD, self.seed);
+                    pinged.extend(self.throttled.iter_queued().filter(|it| has_turn(it)));
+                }
                 // No leader passes on another worker's reply, so each worker pings one node.
-                pinged = vec![pinged[(turn % pinged.len() as u64) as usize]];
+                let index = turn % pinged.len().max(1) as u64;
+                pinged = Vec::from_iter(pinged.get(index as usize).copied());
             }
-            for source in pinged {
+            for source in &pinged {
                 monitor.request_ping(now, source.node, source.address);
+            }
+            if !pinged.is_empty() {
+                self.throttled.pinged_at = Some(now);
             }
         }
         let answered = sources.filter(|source| {

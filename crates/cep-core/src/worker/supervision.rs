@@ -77,7 +77,7 @@ impl Worker {
         if self.has_readable_bytes() {
             self.progress_at = now;
         }
-        self.check_admission(now);
+        self.check_admission(now, monitor);
         self.cancel_superseded_pulls();
         if self.coverage.is_complete() || self.delegation.is_some() {
             return;

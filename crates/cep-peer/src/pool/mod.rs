@@ -155,7 +155,7 @@ impl Pool {
     /// Records that some leaves from `source` have passed their proof.
     pub fn report_verified_block(&self, source: Source) {
         if let Some(node) = source.holder {
-            self.update_monitor(|monitor, now| monitor.handle_verified_block(now, node));
+            self.update_monitor(|monitor, now| monitor.handle_complete_response(now, node));
         }
     }
 

@@ -218,6 +218,6 @@ async fn verify_test(driver: Arc<Driver>, test: TestPull, mut exchange: Exchange
         has_verified_block = true;
     }
     if has_verified_block {
-        driver.update(|state, now| state.monitor.handle_verified_block(now, test.node));
+        driver.update(|state, now| state.monitor.handle_complete_response(now, test.node));
     }
 }

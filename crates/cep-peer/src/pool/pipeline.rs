@@ -30,6 +30,8 @@ pub(super) enum ProtocolError {
     Malformed,
     #[error("another node listens at that address")]
     WrongNode(Option<NodeId>),
+    #[error("the source is at its connection limit")]
+    Evicted,
 }
 
 /// One pull on the wire, and the pulls of readers that it consists of.
@@ -244,6 +246,7 @@ impl Pipeline {
                 }
             }
             FromSource::RenewLease => {}
+            FromSource::Evicted => return Err(ProtocolError::Evicted),
             FromSource::WrongNode { node, .. } => return Err(ProtocolError::WrongNode(node)),
             FromSource::ProbeReply(reply) if self.holder.is_some() && reply.node != self.holder => {
                 return Err(ProtocolError::WrongNode(reply.node));

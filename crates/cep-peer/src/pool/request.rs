@@ -54,9 +54,9 @@ pub enum Event {
     Referred(Option<SocketAddr>),
     Absences(Absences),
     ProbeReply,
-    /// The connection has ended. The error `is_local` if this process lacks a resource.
+    /// The connection has ended. It `is_evicted` if the source has refused its pulls at its connection limit.
     Failed {
-        is_local: bool,
+        is_evicted: bool,
     },
 }
 

@@ -342,19 +342,22 @@ impl PoolState {
         if let ConnectionError::Protocol(ProtocolError::WrongNode(node)) = error {
             self.meters.set_successor(key.source, *node);
         }
-        let is_local = cause.is_some_and(is_local_error);
+        let is_evicted = matches!(error, ConnectionError::Protocol(ProtocolError::Evicted));
+        if let Some(node) = key.source.holder.filter(|_| is_evicted) {
+            self.monitor.handle_complete_response(now, node);
+        }
         if connection.is_unconfirmed {
             // The source may have closed it for lack of use, or have restarted since.
             self.repeat_requests(now, key.source, connection);
         } else if connection.is_waiting() {
-            let create_event = || Event::Failed { is_local };
+            let create_event = || Event::Failed { is_evicted };
             (connection.pipeline).notify_readers(Duration::MAX, create_event, &mut self.outbox);
             if cause.is_some_and(is_path_error) {
                 self.monitor.handle_path_timeout(now, key.source.holder);
             }
             self.record_error(now, key.source);
         }
-        if is_local {
+        if cause.is_some_and(is_local_error) {
             self.close_unused(now, 0);
         }
         self.update_meter(now, key.source);

@@ -265,8 +265,20 @@ async fn pull_is_repeated_once_if_its_idle_connection_was_closed() {
     assert!(!fixture.is_failing());
     drop(connection);
     let event = reader.events.recv().await;
-    assert!(matches!(event, Some(Event::Failed { is_local: false })));
+    assert!(matches!(event, Some(Event::Failed { is_evicted: false })));
     assert!(fixture.is_failing());
+}
+
+#[tokio::test]
+async fn eviction_fails_the_pulls_of_its_connection() {
+    let fixture = Fixture::new().await;
+    let mut reader = fixture.create_reader(Lane::Bulk);
+    reader.send_pull(1);
+    let mut connection = fixture.accept().await;
+    read_pull(&mut connection).await;
+    connection.writer.send(&FromSource::Evicted).await.unwrap();
+    let event = reader.events.recv().await;
+    assert!(matches!(event, Some(Event::Failed { is_evicted: true })));
 }
 
 #[tokio::test]

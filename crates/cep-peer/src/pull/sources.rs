@@ -121,7 +121,12 @@ impl Handler for SourceHandler {
                 receiver.update(|worker, now| worker.handle_probe_reply(now, address));
             }
             Event::Response(response) => self.accept_response(response),
-            Event::Failed { .. } => self.fail_source(async {}),
+            Event::Failed { is_evicted } => {
+                if is_evicted {
+                    receiver.update(|worker, _| worker.handle_eviction(address));
+                }
+                self.fail_source(async {});
+            }
             Event::Busy { .. } | Event::Referred(_) | Event::Absences(_) => {
                 unreachable!("the pool passes on only answers that fit their requests")
             }

@@ -312,6 +312,14 @@ impl Gate {
         self.answered_at = now;
     }
 
+    /// The leader has read no report during the last `pause_s`, so that time shows no silence or recovery.
+    pub fn skip_pause(&mut self, now: f64, pause_s: f64) {
+        self.answered_at = now.min(self.answered_at + pause_s);
+        if let Some(throttle) = &mut self.throttle {
+            throttle.prolong((throttle.expires_at + pause_s).min(now + LATE_WINDOW_S));
+        }
+    }
+
     /// Returns whether enough receivers have got late answers to rule out their own paths.
     pub fn record_late_answer(&mut self, now: f64, receiver: PeerKey) -> bool {
         self.answered_at = now;

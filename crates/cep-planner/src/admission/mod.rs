@@ -29,6 +29,9 @@ use slotmap::{SecondaryMap, SlotMap};
 use crate::peers::PeerKey;
 use crate::settings::Settings;
 
+/// A longer interval between two periodic updates is a pause of the leader.
+const MAX_UPDATE_INTERVAL_S: f64 = 3.0;
+
 slotmap::new_key_type! {
     struct GateKey;
 }
@@ -43,6 +46,8 @@ pub struct Gates {
     throttled: Vec<GateKey>,
     /// The last late answer of any throttled node.
     late_at: f64,
+    /// The last periodic update.
+    updated_at: f64,
 }
 
 impl Gates {
@@ -238,8 +243,23 @@ impl Gates {
         changes
     }
 
+    /// Returns the duration of the pause of the leader that has ended at `now`, or zero.
+    fn get_pause_s(&self, now: f64) -> f64 {
+        let interval_s = now - self.updated_at;
+        if interval_s > MAX_UPDATE_INTERVAL_S {
+            interval_s
+        } else {
+            0.0
+        }
+    }
+
     /// Does the periodic work of the throttled gates.
     pub fn update_throttles(&mut self, now: f64) -> Vec<SlotChange> {
+        let pause_s = self.get_pause_s(now);
+        self.updated_at = now;
+        if pause_s > 0.0 {
+            (self.gates.values_mut()).for_each(|gate| gate.skip_pause(now, pause_s));
+        }
         let keys = self.throttled.iter();
         let changes = Vec::from_iter(
             keys.flat_map(|&key| self.gates[key].update_throttle(now, self.late_at)),
@@ -256,7 +276,7 @@ impl Gates {
         has_announced: impl Fn(NodeId) -> bool,
     ) -> Vec<ThrottledSource> {
         let gates = self.throttled.iter().map(|&key| &self.gates[key]);
-        let receiver_count = self.receivers.len() as u64;
+        let (receiver_count, now) = (self.receivers.len() as u64, now - self.get_pause_s(now));
         Vec::from_iter(gates.map(|gate| {
             gate.describe_throttle(now, receiver, receiver_count, has_announced(gate.node))
         }))

@@ -227,6 +227,18 @@ fn silent_holder_gets_another_receiver_and_is_suspected() {
 }
 
 #[test]
+fn pause_of_the_leader_is_no_silence_of_a_holder() {
+    let (mut cluster, workers) = create_cluster();
+    throttle_holder(&mut cluster);
+    cluster.now += Duration::from_secs(14);
+    for (duration_s, is_expected) in [(0.0, false), (5.0, false), (9.0, true)] {
+        run_planner_for(&mut cluster, duration_s, false);
+        let is_suspect = get_admission(&cluster, workers[0]) == Some(Admission::Unresponsive);
+        assert_eq!(is_suspect, is_expected, "duration_s={duration_s}");
+    }
+}
+
+#[test]
 fn throttle_ends_with_the_late_answers() {
     let (mut cluster, workers) = create_cluster();
     throttle_holder(&mut cluster);

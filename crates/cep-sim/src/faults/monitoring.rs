@@ -76,7 +76,7 @@ impl World {
         while let Some(action) = self.get_receiver(process).monitor.poll_action() {
             match action {
                 MonitorAction::Ping { node, .. } if self.has_bug(InjectedBug::FakeProbeReply) => {
-                    (self.get_receiver(process).monitor).handle_verified_block(now, node);
+                    (self.get_receiver(process).monitor).handle_complete_response(now, node);
                 }
                 MonitorAction::Ping { address, .. } => self.start_ping(process, address),
                 MonitorAction::QueryLiveness(_)
@@ -159,7 +159,7 @@ impl World {
         let (now, monitor) = (self.network.now, &mut self.get_receiver(process).monitor);
         for outcome in outcomes {
             if !matches!(outcome, BlockOutcome::Partial { served, .. } if served.is_empty()) {
-                monitor.handle_verified_block(now, find_node(address));
+                monitor.handle_complete_response(now, find_node(address));
             }
             if *outcome != BlockOutcome::Complete {
                 monitor.handle_negative_reply(now, find_node(address), VERSION);

@@ -83,7 +83,9 @@ impl Receiver {
         self.worker.check_holders(now, &mut self.monitor);
         while let Some(action) = self.monitor.poll_action() {
             match action {
-                MonitorAction::Ping { node, .. } => self.monitor.handle_verified_block(now, node),
+                MonitorAction::Ping { node, .. } => {
+                    self.monitor.handle_complete_response(now, node)
+                }
                 MonitorAction::QueryLiveness(query) => {
                     let reply = LivenessReply {
                         sent_at: now,
@@ -96,10 +98,10 @@ impl Receiver {
                     self.monitor.handle_liveness(now, &reply);
                 }
                 MonitorAction::ListAbsences { node, version, .. } => {
-                    self.monitor.handle_verified_block(now, node);
+                    self.monitor.handle_complete_response(now, node);
                     (self.monitor).handle_absences(now, node, version, now, Default::default());
                 }
-                MonitorAction::Test(test) => self.monitor.handle_verified_block(now, test.node),
+                MonitorAction::Test(test) => self.monitor.handle_complete_response(now, test.node),
             }
         }
     }

@@ -215,8 +215,8 @@ fn queued_worker_completes_without_a_leader() {
     scenario.assert_complete();
 }
 
-#[test]
-fn waiters_of_a_long_queue_admit_themselves_later_without_a_leader() {
+/// Returns a worker whose leader has failed, at the position `seed` of two queues of 128 receivers.
+fn create_leaderless_waiter(seed: u64, has_replica: bool) -> Scenario {
     let mut scenario = Scenario::new();
     let sources = [0, 1].map(|index| ThrottledSource {
         node: NodeId(index.into()),
@@ -227,17 +227,66 @@ fn waiters_of_a_long_queue_admit_themselves_later_without_a_leader() {
         receiver_count: 128,
         has_announced: false,
     });
-    scenario.worker.seed = 100;
+    scenario.worker.seed = seed;
     (scenario.worker).handle_command(scenario.now, WorkerCommand::Throttled(sources.into()));
-    (scenario.lost_cells, scenario.has_replica) = (None, false);
-    scenario.run(70 * SECOND, &serve_all);
-    assert_eq!(
-        scenario.count_actions(|it| matches!(it, Action::Pull(_))),
-        0
-    );
-    assert_eq!(count_reports(&scenario), 0);
-    scenario.run(10 * SECOND, &serve_all);
-    scenario.assert_complete();
+    (scenario.lost_cells, scenario.has_replica) = (None, has_replica);
+    scenario
+}
+
+fn count_pulls(scenario: &Scenario) -> usize {
+    scenario.count_actions(|action| matches!(action, Action::Pull(_)))
+}
+
+#[test]
+fn waiters_of_a_long_queue_admit_themselves_later_without_a_leader() {
+    // With a replica, nothing is suspect, so the first ping follows the turn.
+    for (has_replica, duration_s) in [(false, 10), (true, 16)] {
+        let mut scenario = create_leaderless_waiter(100, has_replica);
+        scenario.run(70 * SECOND, &serve_all);
+        assert_eq!((count_pulls(&scenario), count_reports(&scenario)), (0, 0));
+        scenario.run(duration_s * SECOND, &serve_all);
+        scenario.assert_complete();
+    }
+}
+
+#[test]
+fn slow_pings_postpone_the_turn_and_the_next_ping() {
+    for has_replica in [false, true] {
+        let mut scenario = create_leaderless_waiter(48, has_replica);
+        (0..2).for_each(|index| scenario.set_fault(index, Fault::Slow(4 * SECOND)));
+        scenario.run(200 * SECOND, &serve_all);
+        assert_eq!(count_pulls(&scenario), 0);
+        assert!(
+            (2..=4).contains(&count_requests(&scenario)),
+            "has_replica={has_replica}"
+        );
+
+        (0..2).for_each(|index| scenario.set_fault(index, None));
+        scenario.run(80 * SECOND, &serve_all);
+        scenario.assert_complete();
+    }
+}
+
+#[test]
+fn queued_worker_reports_a_lost_file_without_a_leader() {
+    for has_replica in [true, false] {
+        let mut scenario = create_leaderless_waiter(100, has_replica);
+        scenario.run(10 * SECOND, &serve_all);
+        scenario.absences.segments = [(Absence::NotHeld, (1..2).into())].into();
+        scenario.absences.revision = Some(7);
+        scenario.run(30 * SECOND, &serve_all);
+        assert_second_segment_reported(&scenario, UnavailableReason::Missing);
+        assert_eq!(count_pulls(&scenario), 0);
+    }
+}
+
+#[test]
+fn eviction_is_reported_like_a_late_answer() {
+    let mut scenario = Scenario::new();
+    scenario.run(SECOND, &serve_all);
+    scenario.worker.handle_eviction(get_source(0).address);
+    scenario.run(2 * SECOND, &serve_all);
+    assert_eq!(scenario.count_actions(is_late_report), 1);
 }
 
 #[test]

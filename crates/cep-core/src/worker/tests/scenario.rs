@@ -12,7 +12,7 @@ use cep_layout::{
 use cep_messages::dispatch::{
     Assignment, AssignmentId, Rank, ShortfallCause, Source, WorkerCommand, WorkerReport,
 };
-use cep_messages::liveness::NodeHeartbeat;
+use cep_messages::liveness::{ForwardedList, NodeHeartbeat};
 use cep_messages::pull::{Absence, Absences, BLOCKED_READ_THRESHOLD, BlockOutcome, ProbeReply};
 
 use crate::heartbeats::HeartbeatTable;
@@ -311,11 +311,18 @@ impl Scenario {
                 Some(Fault::Dead | Fault::Paused | Fault::CongestedUplink)
             ) {
                 let is_unready = self.faults.get(&index) == Some(&Fault::Unready);
-                self.send_heartbeat(
-                    NodeId(index.into()),
-                    self.now,
-                    (is_unready || !self.absences.leaves.is_empty()).then_some(7),
-                );
+                let node = NodeId(index.into());
+                let revision = (is_unready || !self.absences.leaves.is_empty()).then_some(7);
+                self.send_heartbeat(node, self.now, revision.or(self.absences.revision));
+                // Only a test that sets a revision has its lists forwarded.
+                for version in self.heartbeats.take_list_requests(self.now, node) {
+                    let list = self.absences.revision.map(|_| ForwardedList {
+                        version,
+                        requested_at: self.now,
+                        absences: self.absences.clone(),
+                    });
+                    (list.into_iter()).for_each(|list| self.heartbeats.handle_list(node, list));
+                }
             }
         }
         if let Some(cells) = self.lost_cells.clone() {
@@ -352,6 +359,7 @@ impl Scenario {
         match &action {
             MonitorAction::QueryLiveness(query) if self.has_replica => {
                 (self.heartbeats).handle_heard_nodes(self.now, &query.heard_nodes);
+                (self.heartbeats).handle_needed_lists(self.now, &query.needed_lists);
                 let reply = self.heartbeats.answer_query(self.now, query);
                 self.monitor.handle_liveness(self.now, &reply);
             }
@@ -584,7 +592,7 @@ impl Scenario {
             }
         }
         if is_served {
-            self.monitor.handle_verified_block(self.now, node);
+            self.monitor.handle_complete_response(self.now, node);
         }
         is_served
     }
