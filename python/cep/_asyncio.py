@@ -5,7 +5,7 @@ import inspect
 import itertools
 import threading
 import weakref
-from collections.abc import Generator
+from collections.abc import Generator, Sequence
 from typing import Any, TypeVar
 
 from fsspec import asyn
@@ -67,6 +67,26 @@ async def run_operation(operation: "_native.Operation[_Value]") -> _Value:
     finally:
         dispatcher.queue.cancel(token)
         del dispatcher.futures[token]
+
+
+def wait_for_operations(operations: Sequence["_native.Operation[_Value]"]) -> list[_Value]:
+    """Runs `operations` concurrently. The first failure, or an interrupt, cancels the others."""
+    if len(operations) < 2:
+        return [operation.wait() for operation in operations]
+
+    async def run_operations() -> list[_Value]:
+        tasks = [asyncio.ensure_future(run_operation(operation)) for operation in operations]
+        try:
+            return await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    future = asyncio.run_coroutine_threadsafe(run_operations(), get_loop())
+    try:
+        return future.result()
+    finally:
+        future.cancel()
 
 
 def get_loop() -> asyncio.AbstractEventLoop:

@@ -3,22 +3,23 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, replace
+from contextlib import contextmanager
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
-from xarray.core import indexing
+from numpy.typing import NDArray
 
 from cep._concatenation import SUBDOMAIN_PREFIX, File, Placement, place_files
 from cep._coordinates import DimensionIndexes, find_indexes
-from cep._formats import open_encoded_dataset
+from cep._files import DatasetOptions, FileSet, VariableSchema, rename_axes
 from cep._indexes import Indexes, convert_to_indexer
+from cep._lazy import wrap_array
 from cep._shared_indexes import UnconfirmedPlacement, check_placement
 from cep._storage import Storage
-from cep._tiles import ArrayRequest, Tile, TiledArray, find_common_dtype, list_selected_tiles
-from cep._times import decode_dataset
+from cep._tile_table import TileTable
+from cep._tiles import ArrayRequest, TiledArray, find_common_dtype, find_selected_files
 from cep._units import normalize_units
 from cep.errors import InvalidRequestError
 
@@ -35,31 +36,15 @@ _VALUE_ATTRIBUTES = (
 _SCALAR_DIMENSION = "/scalar"
 
 
-@dataclass
-class DatasetOptions:
-    """The arguments of `read_dataset` that say which files form a dataset, and how."""
-
-    urls: list[str]
-    group: str | None
-    concat_dim: str | None
-    share_index: bool | str | None
-    decode_options: Mapping[str, Any]
-
-    def __post_init__(self) -> None:
-        if not isinstance(self.share_index, bool | str | None):
-            raise TypeError(f"share_index is {self.share_index!r}; expected a bool or a name")
-        if self.share_index is not None and self.concat_dim is None:
-            raise InvalidRequestError(f"share_index={self.share_index!r} needs concat_dim")
-
-
 class CombinedDataset(NamedTuple):
     """A decoded `dataset`. Each variable without an index takes its values from `arrays`."""
 
+    files: FileSet
     dataset: xr.Dataset
     arrays: Mapping[Hashable, TiledArray]
     compares_copies: bool
-    placement_errors: Mapping[tuple[str, Hashable], str]
-    """Why the position of a file along a dimension is unknown, by its URL and that dimension."""
+    placement_errors: Mapping[tuple[int, Hashable], str]
+    """Why the position of a file along a dimension is unknown, by its index and that dimension."""
     variable_errors: Mapping[Hashable, str]
     """Why the files of a variable cannot be combined. Only a selection that has it fails."""
     unconfirmed_placement: UnconfirmedPlacement | None
@@ -93,7 +78,7 @@ class CombinedDataset(NamedTuple):
             array = replace(array, gap_cause="sel needs all of its values, so use isel")
             key = list(map(range, array.shape))
             self._check_placements((array, key), variable.dims)
-            return variable.copy(deep=False, data=array.load_values([*key]))
+            return variable.copy(deep=False, data=array.load_values(key))
 
         indexes = find_indexes(
             self.dataset, load_coordinate, labels or {}, positions or {}, method, tolerance
@@ -131,41 +116,47 @@ class CombinedDataset(NamedTuple):
             raise InvalidRequestError(message)
 
     def _check_placements(self, request: ArrayRequest, dimensions: Sequence[Hashable]) -> None:
-        tiles = list_selected_tiles([request]) if self.placement_errors else []
-        for tile, dimension in itertools.product(tiles, dimensions):
-            if message := self.placement_errors.get((tile.url, dimension)):
+        indexes = find_selected_files(request).tolist() if self.placement_errors else []
+        for key in itertools.product(indexes, dimensions):
+            if message := self.placement_errors.get(key):
                 raise InvalidRequestError(message)
 
     def _rank_files(
         self, names: list[str] | None, indexes: DimensionIndexes, coordinates: Iterable[Hashable]
-    ) -> dict[str, int]:
-        """Returns 2 for each URL with selected data, and 1 for the others with such a variable.
+    ) -> NDArray[np.int8]:
+        """Returns 2 for each file with selected data, and 1 for the others with such a variable.
 
         Fails if the former lacks one of `coordinates` that another file of its variable has.
         """
-        requests = [
-            (self.arrays[name], _build_key(self.dataset.variables[name], indexes))
-            for name in self.select_variables(names).data_vars
-        ]
-        for name in sorted(coordinates, key=str) if self.compares_copies else ():
-            _check_coordinate_files(self.arrays[name], requests)
-        ranks = {tile.url: 1 for array, _ in requests for tile in array.tiles}
-        return ranks | {tile.url: 2 for tile in list_selected_tiles(requests)}
+        ranks = np.zeros(len(self.files.options.urls), np.int8)
+        if len(ranks) == 1 or not (coordinates := sorted(coordinates, key=str)):
+            return ranks
+        selections = []
+        for name in self.select_variables(names).data_vars:
+            array, key = self.arrays[name], _build_key(self.dataset.variables[name], indexes)
+            selections.append((array, find_selected_files((array, key))))
+            ranks[array.tiles.file_indexes] = 1
+        for _, file_indexes in selections:
+            ranks[file_indexes] = 2
+        for name in coordinates if self.compares_copies else ():
+            _check_coordinate_files(self.arrays[name], selections)
+        return ranks
 
-    def _select_copies(self, name: Hashable, ranks: Mapping[str, int]) -> TiledArray:
+    def _select_copies(self, name: Hashable, ranks: NDArray[np.int8]) -> TiledArray:
         """Limits each extent of a coordinate to its files of the highest rank, which must agree."""
         array = self.arrays[name]
-        if name not in self.dataset.coords:
+        if name not in self.dataset.coords or len(array.tiles.file_indexes) < 2:
             return array
-        copies_by_extent = defaultdict(list)
-        for tile in array.tiles:
-            copies_by_extent[tile.extent].append(tile)
-        tiles = []
-        for copies in copies_by_extent.values():
-            rank = max(ranks.get(tile.url, 0) for tile in copies)
-            selected = [tile for tile in copies if ranks.get(tile.url, 0) == rank]
-            tiles += selected if self.compares_copies else copies[: 1 if array.shape else None]
-        return replace(array, tiles=tiles)
+        extents, tile_ranks = array.tiles.extent_indexes, ranks[array.tiles.file_indexes]
+        if self.compares_copies:
+            highest_ranks = np.zeros(len(extents), np.int8)
+            np.maximum.at(highest_ranks, extents, tile_ranks)
+            rows = np.flatnonzero(tile_ranks == highest_ranks[extents])
+        elif array.shape:
+            rows = np.sort(np.unique(extents, return_index=True)[1])
+        else:
+            return array
+        return replace(array, tiles=array.tiles.select_rows(rows))
 
 
 def _build_dataset(
@@ -194,17 +185,20 @@ def _build_dataset(
     return dataset.isel({_SCALAR_DIMENSION: 0}) if expanded else dataset
 
 
-def _check_coordinate_files(coordinate: TiledArray, requests: Iterable[ArrayRequest]) -> None:
-    urls = {tile.url for tile in coordinate.tiles}
-    for array, key in requests:
-        if len({tile.url in urls for tile in array.tiles}) == 1:
-            continue
-        for tile in list_selected_tiles([(array, key)]):
-            if tile.url not in urls:
-                raise InvalidRequestError(
-                    f"{tile.url} lacks coordinate {coordinate.name!r}, which other files of "
-                    f"{array.name!r} have; pass it in drop_variables, or select fewer files"
-                )
+def _check_coordinate_files(
+    coordinate: TiledArray, selections: Iterable[tuple[TiledArray, NDArray[np.intp]]]
+) -> None:
+    """`selections` has each data variable, and the indexes of its selected files."""
+    urls = coordinate.files.options.urls
+    has_coordinate = np.zeros(len(urls), bool)
+    has_coordinate[coordinate.tiles.file_indexes] = True
+    for array, file_indexes in selections:
+        lacking = file_indexes[~has_coordinate[file_indexes]]
+        if lacking.size and has_coordinate[array.tiles.file_indexes].any():
+            raise InvalidRequestError(
+                f"{urls[lacking[0]]} lacks coordinate {coordinate.name!r}, which other files of "
+                f"{array.name!r} have; pass it in drop_variables, or select fewer files"
+            )
 
 
 def _build_key(variable: xr.Variable, indexes: DimensionIndexes) -> list[Indexes | int]:
@@ -214,54 +208,54 @@ def _build_key(variable: xr.Variable, indexes: DimensionIndexes) -> list[Indexes
     ]
 
 
-def expand_iterators(decode_options: Mapping[str, Any]) -> dict[str, Any]:
-    """Turns each iterator into a list, since the first file would exhaust it."""
-    return {k: list(v) if isinstance(v, Iterator) else v for k, v in decode_options.items()}
-
-
 @contextmanager
 def open_combined_dataset(
     storage: Storage, options: DatasetOptions, stored_format: int | None = None
 ) -> Iterator[CombinedDataset]:
+    """Yields the result of `combine_files`, and closes its files on exit."""
+    combined = combine_files(FileSet(storage, options), stored_format)
+    try:
+        yield combined
+    finally:
+        combined.files.close()
+
+
+def combine_files(file_set: FileSet, stored_format: int | None = None) -> CombinedDataset:
     """Decodes each file by its own attributes, and then places it among the others.
 
     `stored_format` is that of an existing download, which has passed the checks of its release and
     opens without any. Format 1 has one copy of each coordinate.
     """
-    decode_options = expand_iterators(options.decode_options)
-    with ExitStack() as stack:
-        files, group = [], (options.group or "").strip("/")
-        for url in options.urls:
-            encoded = stack.enter_context(open_encoded_dataset(storage, url, group))
-            dataset = (
-                decode_dataset(url, encoded, decode_options)
-                if stored_format is None
-                else xr.decode_cf(encoded, **decode_options)
-            )
-            files.append(File(url, dataset, encoded.arrays, {}))
-            if len(options.urls) > 1:
-                encoded.release_handle()
-        yield _combine_files(storage, files, options, stored_format)
+    try:
+        files = [
+            File(index, file_set.options.urls[index], schema, file_set.get_file(index), {})
+            for index, schema in enumerate(file_set.read_schemas(stored_format is None))
+        ]
+        return _combine_files(file_set, files, stored_format)
+    except BaseException:
+        file_set.close()
+        raise
 
 
 def _combine_files(
-    storage: Storage, files: list[File], options: DatasetOptions, stored_format: int | None
+    file_set: FileSet, files: list[File], stored_format: int | None
 ) -> CombinedDataset:
+    options = file_set.options
     compares_copies, is_checked = stored_format != 1, stored_format is None
     concat_dim = options.concat_dim
-    attributes = files[0].dataset.attrs
+    attributes = files[0].schema.attrs
     sizes: dict[Hashable, int] = {}
     if len(files) > 1 and (sizes := _place_subdomains(files)):
         attributes = {k: v for k, v in attributes.items() if not k.startswith(SUBDOMAIN_PREFIX)}
     placement_errors = _find_unplaced_subdomains(files, sizes) if is_checked else {}
     variables: dict[Hashable, xr.Variable] = {}
-    for dimension in dict.fromkeys(name for file in files for name in file.dataset.sizes):
+    for dimension in dict.fromkeys(name for file in files for name in file.schema.sizes):
         if dimension != concat_dim and dimension not in sizes:
-            members = [file for file in files if dimension in file.dataset.sizes]
+            members = [file for file in files if dimension in file.schema.sizes]
             if (coordinate := _place_by_coordinate(members, dimension)) is not None:
                 variables[dimension] = coordinate
-            sizes[dimension] = variables.get(dimension, members[0].dataset).sizes[dimension]
-    is_new_dimension = all(concat_dim not in file.dataset.sizes for file in files)
+            sizes[dimension] = variables.get(dimension, members[0].schema).sizes[dimension]
+    is_new_dimension = all(concat_dim not in file.schema.sizes for file in files)
     unconfirmed = None
     conflict_remedy = "select fewer files or variables, or use drop_variables"
     if concat_dim is None:
@@ -271,14 +265,15 @@ def _combine_files(
             files, concat_dim, options.share_index is not False, stored_format
         )
         if is_checked:
-            unconfirmed = check_placement(storage, members, concat_dim, options.share_index)
+            unconfirmed = check_placement(file_set, members, concat_dim, options.share_index)
 
     members_by_name = defaultdict(list)
     for file in files:
-        for name in file.dataset.variables:
+        for name in file.schema.variables:
             members_by_name[name].append(file)
-    coordinate_names = {name for file in files for name in file.dataset.coords}
+    coordinate_names = {name for file in files for name in file.schema.coords}
     arrays, variable_errors = {}, {}
+    tables: dict[Hashable, TileTable] = {}
     for name, members in members_by_name.items():
         if name in variables:
             try:
@@ -286,36 +281,44 @@ def _combine_files(
             except InvalidRequestError as error:
                 variable_errors[name] = str(error)
             continue
-        dimensions = members[0].dataset.variables[name].dims
+        dimensions = members[0].schema.variables[name].dims
         is_coordinate = name in coordinate_names and name != concat_dim
         if concat_dim is not None and is_new_dimension and not is_coordinate:
             dimensions = (concat_dim, *dimensions)
-        shape, first = tuple(sizes[item] for item in dimensions), members[0].dataset.variables[name]
+        shape, first = tuple(sizes[item] for item in dimensions), members[0].schema.variables[name]
         try:
             _check_attributes(members, name)
-            tiles = _build_tiles(members, name, dimensions)
-            dtype = find_common_dtype(str(name), [tile.decoded.dtype for tile in tiles])
+            dtype = _find_dtype(members, name)
         except InvalidRequestError as error:
             if dimensions == (name,):
                 raise
-            variable_errors[name], tiles, dtype = str(error), [], first.dtype
-        arrays[name] = TiledArray(storage, str(name), shape, dtype, tiles, "", conflict_remedy)
-        values = indexing.LazilyIndexedArray(arrays[name])
+            variable_errors[name], tiled_members, dtype = str(error), [], first.dtype
+        else:
+            tiled_members = members
+        key = dimensions, tuple(file.number for file in tiled_members)
+        if key not in tables:
+            tables[key] = _build_tiles(tiled_members, dimensions)
+        chunks = tuple(members[0].source.encoded.arrays[name].chunk_shape[: len(first.dims)])
+        chunks = (1,) * (len(shape) - len(chunks)) + chunks
+        arrays[name] = TiledArray(
+            file_set, name, shape, dtype, tables[key], chunks, conflict_remedy
+        )
+        values = wrap_array(arrays[name])
         variables[name] = xr.Variable(dimensions, values, *_combine_metadata(members, name))
     dataset = xr.Dataset({name: variables[name] for name in members_by_name}, attrs=attributes)
     dataset = dataset.set_coords(coordinate_names)
-    dataset.encoding = dict(files[0].dataset.encoding)
+    dataset.encoding = dict(files[0].schema.encoding)
     if concat_dim is not None and is_new_dimension:
         # NetCDF-3 allows only the first dimension of a variable to be unlimited.
         dataset.encoding.pop("unlimited_dims", None)
     return CombinedDataset(
-        dataset, arrays, compares_copies, placement_errors, variable_errors, unconfirmed
+        file_set, dataset, arrays, compares_copies, placement_errors, variable_errors, unconfirmed
     )
 
 
 def _index_variable(variable: xr.Variable, key: Sequence[Indexes | int]) -> xr.Variable:
     """Returns the outer selection `key` of `variable` without loading it."""
-    selected = _rename_axes(variable)[
+    selected = rename_axes(variable)[
         tuple(item if isinstance(item, int) else convert_to_indexer(item) for item in key)
     ]
     selected.dims = [
@@ -324,19 +327,12 @@ def _index_variable(variable: xr.Variable, key: Sequence[Indexes | int]) -> xr.V
     return selected
 
 
-def _rename_axes(variable: xr.Variable) -> xr.Variable:
-    """Gives each axis a name of its own. xarray cannot index a dimension that is repeated."""
-    renamed = variable.to_base_variable()
-    renamed.dims = tuple(f"axis_{axis}" for axis in range(variable.ndim))
-    return renamed
-
-
 def _place_subdomains(files: list[File]) -> dict[Hashable, int]:
     """Places the files that NEMO writes for each rank, and returns the global sizes."""
     sizes: dict[Hashable, int] = {}
     for file in files:
         fields = [
-            np.ravel(file.dataset.attrs.get(SUBDOMAIN_PREFIX + name, default)).tolist()
+            np.ravel(file.schema.attrs.get(SUBDOMAIN_PREFIX + name, default)).tolist()
             for name, default in (
                 ("position_first", []),
                 ("size_local", []),
@@ -346,7 +342,7 @@ def _place_subdomains(files: list[File]) -> dict[Hashable, int]:
             )
         ]
         for axis, first, length, size, start_halo, end_halo in zip("xy", *fields, strict=False):
-            for dimension, actual_length in file.dataset.sizes.items():
+            for dimension, actual_length in file.schema.sizes.items():
                 if str(dimension).partition("_")[0] == axis and actual_length == length:
                     origin = first - 1
                     extent = range(origin + start_halo, origin + length - end_halo)
@@ -361,14 +357,14 @@ def _place_subdomains(files: list[File]) -> dict[Hashable, int]:
 
 def _find_unplaced_subdomains(
     files: list[File], sizes: Mapping[Hashable, int]
-) -> dict[tuple[str, Hashable], str]:
+) -> dict[tuple[int, Hashable], str]:
     """Returns an error message for each file with an unknown part of a dimension in `sizes`."""
     return {
-        (file.url, dimension): f"dimension {dimension!r} of {file.url} has length {length}; "
+        (file.number, dimension): f"dimension {dimension!r} of {file.url} has length {length}; "
         f"expected the global size {size} or its {SUBDOMAIN_PREFIX}size_local"
         for file in files
         for dimension, size in sizes.items()
-        if (length := file.dataset.sizes.get(dimension, size)) != size
+        if (length := file.schema.sizes.get(dimension, size)) != size
         and dimension not in file.placements
     }
 
@@ -376,19 +372,21 @@ def _find_unplaced_subdomains(
 def _place_by_coordinate(files: list[File], dimension: Hashable) -> xr.Variable | None:
     """Places `files` along `dimension`, and returns its whole coordinate if it has one."""
     first = files[0]
-    if any(dimension not in file.dataset.xindexes for file in files):
+    if any(dimension not in file.schema.xindexes for file in files):
         for file in files:
-            if file.dataset.sizes[dimension] != first.dataset.sizes[dimension]:
+            if file.schema.sizes[dimension] != first.schema.sizes[dimension]:
                 raise InvalidRequestError(
                     f"dimension {dimension!r} has no coordinate, and its length differs between "
                     f"{first.url} and {file.url}; pass concat_dim={dimension!r}"
                 )
         return None
-    indexes = [file.dataset.get_index(dimension) for file in files]
-    if all(index.equals(indexes[0]) for index in indexes[1:]):
-        return first.dataset.variables[dimension]
+    variables = [file.source.get_variable(dimension) for file in files]
+    first_index = variables[0].to_index()
+    others = {id(item): item for item in variables if item is not variables[0]}.values()
+    if all(item.to_index().equals(first_index) for item in others):
+        return variables[0]
     _check_attributes(files, dimension)
-    coordinates = [file.dataset.variables[dimension].values for file in files]
+    coordinates = [variable.values for variable in variables]
     find_common_dtype(str(dimension), [values.dtype for values in coordinates])
     union = np.unique(np.concatenate(coordinates))
     is_descending = any(len(values) > 1 and values[0] > values[-1] for values in coordinates)
@@ -406,31 +404,44 @@ def _place_by_coordinate(files: list[File], dimension: Hashable) -> xr.Variable 
     return xr.Variable([dimension], union, *_combine_metadata(files, dimension))
 
 
-def _build_tiles(files: list[File], name: Hashable, dimensions: tuple[Hashable, ...]) -> list[Tile]:
-    tiles = []
-    expected_dimensions = files[0].dataset.variables[name].dims
+def _build_tiles(files: list[File], dimensions: tuple[Hashable, ...]) -> TileTable:
+    bounds = np.zeros((len(files), 3, len(dimensions)), np.intp)
+    for axis, dimension in enumerate(dimensions if files else ()):
+        bounds[:, :, axis] = [
+            (0, 0, file.schema.sizes[dimension])
+            if (item := file.placements.get(dimension)) is None
+            else (item.origin, item.extent.start, item.extent.stop)
+            for file in files
+        ]
+    return TileTable(np.array([file.number for file in files], np.intp), bounds)
+
+
+def _list_distinct_schemas(files: list[File], name: Hashable) -> list[tuple[File, VariableSchema]]:
+    """Returns each schema of the variable `name` with the first of the `files` that share it."""
+    items: dict[int, tuple[File, VariableSchema]] = {}
     for file in files:
-        decoded = file.dataset.variables[name]
-        if decoded.dims != expected_dimensions:
+        if id(schema := file.schema.variables[name]) not in items:
+            items[id(schema)] = file, schema
+    return list(items.values())
+
+
+def _find_dtype(files: list[File], name: Hashable) -> np.dtype[Any]:
+    """Fails unless the variable `name` has the same dimensions and similar types in all `files`."""
+    items = _list_distinct_schemas(files, name)
+    for file, schema in items:
+        if schema.dims != (expected_dimensions := items[0][1].dims):
             raise InvalidRequestError(
-                f"variable {name!r} has the dimensions {decoded.dims} in {file.url}, but "
+                f"variable {name!r} has the dimensions {schema.dims} in {file.url}, but "
                 f"{expected_dimensions} in {files[0].url}; read those files separately"
             )
-        placements = [
-            file.placements.get(dimension) or Placement(0, range(file.dataset.sizes[dimension]))
-            for dimension in dimensions
-        ]
-        origin, extent = tuple(p.origin for p in placements), tuple(p.extent for p in placements)
-        encoded = None if name in file.dataset.xindexes else file.arrays[name]
-        tiles.append(Tile(file.url, _rename_axes(decoded), encoded, origin, extent))
-    return tiles
+    return find_common_dtype(str(name), [schema.dtype for _, schema in items])
 
 
 def _check_attributes(files: list[File], name: Hashable) -> None:
     """Fails unless the values of the variable `name` have one meaning in all `files`."""
-    first = files[0].dataset.variables[name].attrs
-    for file in files[1:]:
-        attributes = file.dataset.variables[name].attrs
+    first = files[0].schema.variables[name].attrs
+    for file, schema in _list_distinct_schemas(files, name)[1:]:
+        attributes = schema.attrs
         if key := _find_difference(first, attributes, _VALUE_ATTRIBUTES):
             raise InvalidRequestError(
                 f"variable {name!r} has {key}={attributes.get(key)!r} in {file.url}, but "
@@ -441,7 +452,7 @@ def _check_attributes(files: list[File], name: Hashable) -> None:
 
 def _combine_metadata(files: list[File], name: Hashable) -> tuple[dict[Any, Any], dict[Any, Any]]:
     """Returns the attributes of a variable, and its encoding if that suits all `files`."""
-    first, *others = (file.dataset.variables[name] for file in files)
+    first, *others = (schema for _, schema in _list_distinct_schemas(files, name))
     keys = (*_VALUE_ATTRIBUTES, "dtype")
     is_common = not any(_find_difference(first.encoding, item.encoding, keys) for item in others)
     return first.attrs, first.encoding if is_common else {}

@@ -3,14 +3,14 @@
 import bisect
 import itertools
 from collections import defaultdict
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from cep._formats import EncodedArray
+from cep._files import FileSchema, OpenFile
 from cep.errors import InvalidRequestError
 
 # NEMO and XIOS describe the subdomain of a rank in global attributes, with the x axis first.
@@ -25,9 +25,12 @@ class Placement(NamedTuple):
 
 
 class File(NamedTuple):
+    """`number` is its index in the dataset's `FileSet`."""
+
+    number: int
     url: str
-    dataset: xr.Dataset
-    arrays: Mapping[Hashable, EncodedArray]
+    schema: FileSchema
+    source: OpenFile
     placements: dict[Hashable, Placement]
     """The dimensions of which the file may have only a part."""
 
@@ -41,8 +44,8 @@ def place_files(
     each takes the lowest position that follows the earlier files with other values for its
     elements. That is only a proposal, which `_shared_indexes` has to confirm.
     """
-    files = [file for file in files if dimension in file.dataset.sizes] or files
-    lengths = [file.dataset.sizes.get(dimension, 1) for file in files]
+    files = [file for file in files if dimension in file.schema.sizes] or files
+    lengths = [file.schema.sizes.get(dimension, 1) for file in files]
     label_count, excluded = _count_labels(files, dimension), []
     if not may_share or label_count == sum(lengths):
         stops = itertools.accumulate(lengths)
@@ -90,7 +93,7 @@ class _Order:
     def _place_file(self, index: int) -> None:
         series, length = (
             self._series[index],
-            self._files[index].dataset.sizes.get(self._dimension, 1),
+            self._files[index].schema.sizes.get(self._dimension, 1),
         )
         last_members = (
             member for other in self._nested[series] for member in self._members[other][-1:]
@@ -154,19 +157,21 @@ class _Order:
 
 def _count_labels(files: list[File], dimension: str) -> int | None:
     """Returns the number of distinct values of the coordinate, or None if a file lacks it."""
-    if any(dimension not in file.dataset.variables for file in files):
+    if any(dimension not in file.schema.variables for file in files):
         return None
-    return len({label for file in files for label in file.dataset.variables[dimension].values.flat})
+    return len(
+        {label for file in files for label in file.source.get_variable(dimension).values.flat}
+    )
 
 
 def list_stacked_names(file: File, dimension: str) -> frozenset[Hashable]:
     """Returns the data variables that have or get `dimension`, except the bounds of coordinates."""
-    variables = file.dataset.variables
+    variables = file.schema.variables
     bounds = {str(variable.attrs.get("bounds")) for variable in variables.values()}
     return frozenset(
         name
-        for name in file.dataset.data_vars.keys() - bounds
-        if dimension in variables[name].dims or dimension not in file.dataset.sizes
+        for name in file.schema.data_vars.keys() - bounds
+        if dimension in variables[name].dims or dimension not in file.schema.sizes
     )
 
 
@@ -218,13 +223,13 @@ def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
     names = left_names & right_names
     coordinates = [
         name
-        for name, variable in left.dataset.coords.variables.items()
-        if name in right.dataset.coords and dimension in (name, *variable.dims)
+        for name in left.schema.coords
+        if name in right.schema.coords and dimension in (name, *left.schema.variables[name].dims)
     ]
     # A download replays these reads, so their order must not depend on the process.
     for name in (*coordinates, *sorted(names, key=str)):
         first, second = (
-            file.dataset.variables[name].isel(key, missing_dims="ignore")
+            file.source.get_variable(name).isel(key, missing_dims="ignore")
             for file, key in zip(pair, keys, strict=True)
         )
         if first.shape != second.shape:
@@ -234,13 +239,11 @@ def _are_copies_equal(left: File, right: File, dimension: str) -> bool:
             if not xr.DataArray(first[plane]).equals(xr.DataArray(second[plane])):
                 return False
     # Files for different variables may differ in a scalar, such as their height.
-    for name in left.dataset.coords if names in (left_names, right_names) else ():
-        scalar, other = left.dataset.variables[name], right.dataset.variables.get(name)
-        if (
-            not scalar.dims
-            and other is not None
-            and not xr.DataArray(scalar).equals(xr.DataArray(other))
-        ):
+    for name in left.schema.coords if names in (left_names, right_names) else ():
+        if left.schema.variables[name].dims or name not in right.schema.variables:
+            continue
+        scalar, other = (xr.DataArray(file.source.get_variable(name)) for file in pair)
+        if not scalar.equals(other):
             raise InvalidRequestError(
                 f"{left.url} and {right.url} differ only in the scalar {name!r}, so they may share "
                 f"an index of {dimension!r}; pass that scalar as concat_dim or in "

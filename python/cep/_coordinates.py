@@ -41,10 +41,10 @@ def find_indexes(
         indexes[dimension] = int(np.asarray(values)) if is_scalar else compress_indexes(values)
 
     for name, indexer in (*positions.items(), *labels.items()):
-        if isinstance(indexer, xr.DataArray | xr.Variable) and indexer.dims not in ((), (name,)):
+        if is_pointwise(name, indexer):
             raise InvalidRequestError(
-                f"the indexer of {name!r} has the dimensions {indexer.dims}, but pointwise "
-                "selection is not supported; pass its values, and select from the result"
+                f"the indexer of {name!r} has the dimensions {indexer.dims}, but only reads into "
+                "memory take pointwise indexers; pass its values, and select from the result"
             )
     for name, position in positions.items():
         if name not in dataset.sizes:
@@ -84,6 +84,11 @@ def find_indexes(
             candidates = selected.get(dimension, range(mask.sizes[dimension]))
             add_indexes(dimension, np.asarray(candidates, np.intp)[mask.any(others).values])
     return indexes
+
+
+def is_pointwise(name: Hashable, indexer: object) -> bool:
+    """Returns whether the `indexer` of the coordinate or dimension `name` has other dimensions."""
+    return isinstance(indexer, xr.DataArray | xr.Variable) and indexer.dims not in ((), (name,))
 
 
 def _strip_dimension(indexer: object) -> object:

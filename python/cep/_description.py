@@ -12,8 +12,8 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
-from cep._combination import DatasetOptions
 from cep._coordinates import DimensionIndexes
+from cep._files import DatasetOptions
 from cep._recording import Listing
 from cep.errors import InvalidRequestError
 
@@ -116,10 +116,15 @@ def parse_json(text: str | bytes) -> Any:  # noqa: ANN401
 
 def write_json(path: Path, value: object) -> None:
     """Replaces the file `path` atomically and durably."""
+    write_atomically(path, format_json(value).encode())
+
+
+def write_atomically(path: Path, content: bytes) -> None:
+    """Replaces the file `path` with `content`, durably."""
     temporary = path.with_name(f".cep-{uuid.uuid4().hex}")
     try:
-        with temporary.open("x") as file:
-            file.write(format_json(value))
+        with temporary.open("xb") as file:
+            file.write(content)
             file.flush()
             os.fsync(file.fileno())
         temporary.replace(path)

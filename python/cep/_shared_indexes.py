@@ -19,8 +19,9 @@ from numpy.typing import NDArray
 
 from cep._concatenation import SUBDOMAIN_PREFIX, File, list_stacked_names
 from cep._coordinates import DimensionIndexes
-from cep._storage import Storage
-from cep._tiles import ArrayRequest, Tile, TiledArray, load_arrays
+from cep._files import FileSet, VariableSchema
+from cep._tile_table import TileTable
+from cep._tiles import ArrayRequest, TiledArray, load_arrays
 from cep.errors import InvalidRequestError
 
 _TIME_NAME_PATTERN = re.compile(r"x?times?|(valid|model|ocean)_time", re.IGNORECASE)
@@ -36,9 +37,10 @@ _REMEDY = (
 
 
 class UnconfirmedPlacement(NamedTuple):
-    """The `files` along `dimension`, and why each index in `causes` may mix steps."""
+    """Why each index of `dimension` in `causes` may mix steps."""
 
-    files: Sequence[File]
+    files: Sequence[tuple[frozenset[Hashable], range]]
+    """The variables and the extent of each file along `dimension`."""
     dimension: str
     causes: Mapping[int, str]
 
@@ -48,12 +50,12 @@ class UnconfirmedPlacement(NamedTuple):
             return
         selected = np.ravel(indexes.get(self.dimension, range(length))).tolist()
         names = {name for name, item in dataset.data_vars.items() if self.dimension in item.dims}
-        files = [file for file in self.files if names & file.dataset.variables.keys()]
-        own_names = {name for file in files for name in file.dataset.variables}
+        files = [file for file in self.files if names & file[0]]
+        own_names = {name for file in files for name in file[0]}
         coordinates = {name for name, item in dataset.coords.items() if self.dimension in item.dims}
         # Such a result is the concatenation of these files, whatever the others have.
         is_whole = selected == list(range(length)) and coordinates <= own_names
-        if is_whole and _is_sequence(files, self.dimension, length):
+        if is_whole and _is_sequence([file[1] for file in files], length):
             return
         for index in selected:
             if index in self.causes:
@@ -77,7 +79,7 @@ class _Row(NamedTuple):
 
 
 def check_placement(
-    storage: Storage, files: Sequence[File], dimension: str, share_index: bool | str | None
+    file_set: FileSet, files: Sequence[File], dimension: str, share_index: bool | str | None
 ) -> UnconfirmedPlacement | None:
     """Returns None if the indexes of all `files` along `dimension` are confirmed."""
     files = [f for f in files if _get_extent(f, dimension) and list_stacked_names(f, dimension)]
@@ -87,21 +89,23 @@ def check_placement(
         if share_index is True:
             _check_series(files, dimension, length)
         elif isinstance(share_index, str):
-            causes = _check_named_label(storage, files, dimension, share_index)
+            causes = _check_named_label(file_set, files, dimension, share_index)
         else:
-            causes = _check_metadata(storage, files, dimension)
+            causes = _check_metadata(file_set, files, dimension)
     except _UnconfirmedError as error:
         causes = dict.fromkeys(range(length), str(error))
-    return UnconfirmedPlacement(files, dimension, causes) if causes else None
+    if not causes:
+        return None
+    parts = [(frozenset(file.schema.variables), _get_extent(file, dimension)) for file in files]
+    return UnconfirmedPlacement(parts, dimension, causes)
 
 
 def _get_extent(file: File, dimension: str) -> range:
     return file.placements[dimension].extent
 
 
-def _is_sequence(files: Iterable[File], dimension: str, length: int) -> bool:
-    """Returns whether `files` follow each other over the whole `length` of `dimension`."""
-    extents = [_get_extent(file, dimension) for file in files]
+def _is_sequence(extents: Sequence[range], length: int) -> bool:
+    """Returns whether `extents` follow each other from 0 to `length`."""
     return [0, *(item.stop for item in extents)] == [*(item.start for item in extents), length]
 
 
@@ -115,7 +119,7 @@ def _check_series(files: Sequence[File], dimension: str, length: int) -> None:
             sequences[subdomain, key].append(number)
     remaining = set(range(len(files)))
     for numbers in sequences.values():
-        if _is_sequence((files[number] for number in numbers), dimension, length):
+        if _is_sequence([_get_extent(files[number], dimension) for number in numbers], length):
             remaining.difference_update(numbers)
     if remaining:
         raise _UnconfirmedError(
@@ -126,7 +130,7 @@ def _check_series(files: Sequence[File], dimension: str, length: int) -> None:
 
 
 def _check_named_label(
-    storage: Storage, files: Sequence[File], dimension: str, name: str
+    file_set: FileSet, files: Sequence[File], dimension: str, name: str
 ) -> dict[int, str]:
     """Returns the cause for each index at which files disagree on the label `name`."""
     for file in files:
@@ -135,7 +139,7 @@ def _check_named_label(
                 f"share_index is {name!r}, but {file.url} has no such global attribute, scalar or "
                 f"variable with the first dimension {dimension!r}"
             )
-    rows = _load_rows(storage, files, dimension, [name])[name]
+    rows = _load_rows(file_set, files, dimension, [name])[name]
     if cause := _find_repetition(rows, dimension):
         raise _UnconfirmedError(f"label {name!r} {cause}; {_SEPARATION_REMEDY}")
     return {
@@ -144,7 +148,7 @@ def _check_named_label(
     }
 
 
-def _check_metadata(storage: Storage, files: Sequence[File], dimension: str) -> dict[int, str]:
+def _check_metadata(file_set: FileSet, files: Sequence[File], dimension: str) -> dict[int, str]:
     """Returns the cause for each index at which files disagree on a coordinate or a time."""
     ordered = sorted(files, key=lambda file: _get_extent(file, dimension).start)
     for left, right in itertools.pairwise(ordered):
@@ -152,7 +156,7 @@ def _check_metadata(storage: Storage, files: Sequence[File], dimension: str) -> 
             break
     else:
         return {}
-    metadata = _Metadata(storage, files, dimension)
+    metadata = _Metadata(file_set, files, dimension)
     if metadata.find_labels({dimension}):
         # A coordinate without time units may only count the records of each file.
         is_time = _has_time_units(metadata.variables[dimension])
@@ -182,34 +186,34 @@ def _check_metadata(storage: Storage, files: Sequence[File], dimension: str) -> 
 
 def _iter_vectors_and_attributes(file: File, dimension: str) -> Iterator[Hashable]:
     """Yields the names of short vectors for each index, and of attributes that may name a step."""
-    for name, variable in file.dataset.variables.items():
+    for name, variable in file.schema.variables.items():
         if variable.dims[:-1] == (dimension,) and variable.dims[-1] not in file.placements:
             limit = _MAX_TEXT_LENGTH if variable.dtype == "S1" else _MAX_VECTOR_LENGTH
             if variable.shape[-1] <= limit:
                 yield name
-    yield from (name for name in file.dataset.attrs if not name.startswith(SUBDOMAIN_PREFIX))
+    yield from (name for name in file.schema.attrs if not name.startswith(SUBDOMAIN_PREFIX))
 
 
 class _Metadata:
     """The `variables` of `files` with one value for each index or file. They load on demand."""
 
-    def __init__(self, storage: Storage, files: Sequence[File], dimension: str) -> None:
-        self._storage, self._files, self._dimension = storage, files, dimension
+    def __init__(self, file_set: FileSet, files: Sequence[File], dimension: str) -> None:
+        self._file_set, self._files, self._dimension = file_set, files, dimension
         self.variables = {
             name: variable
             for file in files
-            for name, variable in file.dataset.variables.items()
+            for name, variable in file.schema.variables.items()
             if variable.dims in ((), (dimension,))
         }
         items = self.variables.items()
-        self.coordinates = self.variables.keys() & {n for f in files for n in f.dataset.coords}
+        self.coordinates = self.variables.keys() & {n for f in files for n in f.schema.coords}
         self.named_times = {name for name, item in items if _has_time_name(name, item)}
         self.times = self.named_times | {name for name, item in items if _has_time_units(item)}
         self._tables: dict[Hashable, list[_Row]] = {}
 
     def _load_tables(self, names: set[Hashable]) -> dict[Hashable, list[_Row]]:
         missing_names = names - self._tables.keys()
-        self._tables |= _load_rows(self._storage, self._files, self._dimension, missing_names)
+        self._tables |= _load_rows(self._file_set, self._files, self._dimension, missing_names)
         return {name: self._tables[name] for name in sorted(names, key=str)}
 
     def find_labels(self, names: set[Hashable]) -> set[Hashable]:
@@ -238,12 +242,12 @@ class _Metadata:
         )
 
 
-def _has_time_name(name: Hashable, variable: xr.Variable) -> bool:
+def _has_time_name(name: Hashable, variable: VariableSchema) -> bool:
     is_named = _TIME_NAME_PATTERN.fullmatch(str(name)) is not None
     return is_named or str(variable.attrs.get("standard_name")) == "time"
 
 
-def _has_time_units(variable: xr.Variable) -> bool:
+def _has_time_units(variable: VariableSchema) -> bool:
     units = str((variable.encoding | variable.attrs).get("units"))
     return " since " in units or variable.dtype.kind == "M"
 
@@ -292,16 +296,16 @@ def _find_repetition(rows: Iterable[_Row], dimension: str) -> str | None:
     return None
 
 
-def _find_label(file: File, name: Hashable, dimension: str) -> xr.Variable | None:
+def _find_label(file: File, name: Hashable, dimension: str) -> VariableSchema | None:
     """Returns the variable or global attribute `name`, if it has a value for each index."""
-    variable = file.dataset.variables.get(name)
-    if variable is None and name in file.dataset.attrs:
-        return xr.Variable((), str(np.asarray(file.dataset.attrs[name]).tolist()))
+    variable = file.schema.variables.get(name)
+    if variable is None and name in file.schema.attrs:
+        return VariableSchema((), (), np.dtype(str), {}, {})
     return variable if variable is not None and variable.dims[:1] in ((), (dimension,)) else None
 
 
 def _load_rows(
-    storage: Storage, files: Sequence[File], dimension: str, names: Iterable[Hashable]
+    file_set: FileSet, files: Sequence[File], dimension: str, names: Iterable[Hashable]
 ) -> dict[Hashable, list[_Row]]:
     """Reads the labels `names` from each file that has them, as one request."""
     tables: dict[Hashable, list[_Row]] = {name: [] for name in sorted(names, key=str)}
@@ -310,27 +314,37 @@ def _load_rows(
         for name, file in itertools.product(tables, files)
         if (variable := _find_label(file, name, dimension)) is not None
     ]
-    arrays = load_arrays(storage, [_build_request(storage, *source) for source in sources])
-    for (name, file, variable), array in zip(sources, arrays, strict=True):
+    requests = {
+        (name, file.number): _build_request(file_set, name, file, variable)
+        for name, file, variable in sources
+        if name in file.schema.variables and name not in file.schema.xindexes
+    }
+    arrays = dict(zip(requests, load_arrays(file_set.storage, [*requests.values()]), strict=True))
+    for name, file, variable in sources:
+        if name in file.schema.xindexes:
+            array = file.source.get_variable(name).values
+        elif name in file.schema.variables:
+            array = arrays[name, file.number]
+        else:
+            array = np.array([str(np.asarray(file.schema.attrs[name]).tolist())])
         units = (
             str(variable.attrs["units"]) if " since " in str(variable.attrs.get("units")) else ""
         )
         for offset, position in enumerate(_get_extent(file, dimension)):
-            value = _convert_to_hashable(array[offset] if variable.ndim else array[0])
-            context = units, 0 if variable.ndim else offset
+            value = _convert_to_hashable(array[offset] if variable.dims else array[0])
+            context = units, 0 if variable.dims else offset
             tables[name].append(_Row(position, file.url, position - offset, value, context))
     return tables
 
 
 def _build_request(
-    storage: Storage, name: Hashable, file: File, variable: xr.Variable
+    file_set: FileSet, name: Hashable, file: File, variable: VariableSchema
 ) -> ArrayRequest:
     """Requests all values of `variable`. A scalar gets an axis of length 1."""
     shape = variable.shape or (1,)
-    is_stored = name in file.dataset.variables and name not in file.dataset.xindexes
-    encoded, extent = file.arrays[name] if is_stored else None, tuple(map(range, shape))
-    tile = Tile(file.url, variable.to_base_variable(), encoded, (0,) * len(shape), extent)
-    return TiledArray(storage, str(name), shape, variable.dtype, [tile], "", ""), extent
+    origin = [0] * len(shape)
+    tiles = TileTable(np.array([file.number]), np.array([[origin, origin, shape]]))
+    return TiledArray(file_set, name, shape, variable.dtype, tiles, shape), [*map(range, shape)]
 
 
 def _convert_to_hashable(value: NDArray[Any] | Any) -> Hashable:  # noqa: ANN401

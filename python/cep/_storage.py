@@ -5,14 +5,14 @@ import io
 import sys
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Generator, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from functools import partial
 from typing import NamedTuple, Protocol, TypeAlias
 
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
-from cep._asyncio import get_loop, run_operation
+from cep._asyncio import get_loop, run_operation, wait_for_operations
 from cep._file import SmallReadCache
 from cep._strided import MAX_REQUEST_PATTERN_COUNT
 from cep.client import Client, get_cached_size, iter_stream, read_with_block, try_read
@@ -41,7 +41,7 @@ class StorageFile(io.RawIOBase):
         size: int,
         get_cached_range: Callable[[int, int], bytes | None] = lambda _start, _end: None,
     ) -> None:
-        self._fetch_range, self.size, self._get_cached_range = fetch_range, size, get_cached_range
+        self.fetch_range, self.size, self.get_cached_range = fetch_range, size, get_cached_range
         self._position = 0
         self._provided_range: tuple[int, bytes] | None = None
         self._interrupts: list[BaseException] = []
@@ -50,7 +50,7 @@ class StorageFile(io.RawIOBase):
         """Returns a file for another thread, which reads from `other` what this has not cached."""
 
         def fetch_range(start: int, end: int) -> bytes:
-            return self._get_cached_range(start, end) or other._fetch_range(start, end)
+            return self.get_cached_range(start, end) or other.fetch_range(start, end)
 
         return StorageFile(fetch_range, self.size)
 
@@ -96,7 +96,7 @@ class StorageFile(io.RawIOBase):
         if provided is not None and provided[0] == start and len(provided[1]) == size:
             content = provided[1]
         else:
-            content = self._fetch_range(start, end) if start < end else b""
+            content = self.fetch_range(start, end) if start < end else b""
         self._position += len(content)
         return content
 
@@ -166,6 +166,21 @@ class ClusterStorage:
 
     def try_read_range(self, url: str, start: int, end: int) -> bytes | None:
         return try_read(self.client, url, start, end)
+
+    def try_read_many(self, reads: Sequence[Read]) -> list[bytes | None]:
+        """Like `try_read_range` for each of the slices `reads`. They share their pulls."""
+        operations = []
+        for read in reads:
+            version, path = split_url(read.url)
+            native_read = build_slice_read(path, read.start, read.end)
+            operations.append(self.client.binding.try_read(version, native_read))
+        return wait_for_operations(operations)
+
+    def find_digests(self, urls: Iterable[str]) -> dict[str, str]:
+        """Returns the digest of each version in `urls`. A located file needs no request."""
+        paths = dict(map(split_url, urls))
+        operations = [self.client.binding.get_digest(*item) for item in paths.items()]
+        return dict(zip(paths, wait_for_operations(operations), strict=True))
 
     def read_with_block(self, url: str, required: range, block: range) -> list[bytes]:
         return read_with_block(self.client, url, required, block)

@@ -8,7 +8,8 @@ import bisect
 import itertools
 import math
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeAlias
@@ -16,21 +17,20 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.backends import BackendArray
-from xarray.core import indexing
 
+from cep._files import FileSet
 from cep._formats import EncodedArray, ReadPlan, Selection
 from cep._indexes import (
     Indexes,
     build_outer_indexer,
     compress_indexes,
     convert_to_indexer,
-    expand_key,
     find_chunk_starts,
     shift_indexes,
     split_key,
 )
 from cep._storage import IndexedResults, Read, Storage, execute_reads, start_reads
+from cep._tile_table import TileTable
 from cep._times import mask_missing_times
 from cep.errors import CepError, InvalidRequestError
 
@@ -58,41 +58,40 @@ class Tile(NamedTuple):
     extent: tuple[range, ...]
 
 
-class OuterIndexedArray(BackendArray):
-    """Reduces each of xarray's kinds of indexing to `load_values`."""
-
-    shape: tuple[int, ...]
-
-    def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
-        """Returns the outer product of `key`, whose indexes may be in any order."""
-        raise NotImplementedError
-
-    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
-        def load_values(outer_key: tuple[Any, ...]) -> NDArray[Any]:
-            return self.load_values(expand_key(outer_key, self.shape))
-
-        if not isinstance(key, indexing.VectorizedIndexer):
-            return load_values(key.tuple)
-        support = indexing.IndexingSupport.OUTER
-        return np.asarray(indexing.explicit_indexing_adapter(key, self.shape, support, load_values))
-
-
 @dataclass(eq=False, repr=False)
-class TiledArray(OuterIndexedArray):
-    """The decoded values of a variable. They load on demand."""
+class TiledArray:
+    """The decoded values of the variable `name` of `files`. They load on demand."""
 
-    storage: Storage
-    name: str
+    files: FileSet
+    name: Hashable
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
-    tiles: list[Tile]
-    gap_cause: str
-    """Unless empty, it ends the message for an element that no tile has."""
-    conflict_remedy: str
+    tiles: TileTable
+    chunk_shape: tuple[int, ...]
+    """The unit of transfer of the first file. It is 1 on each axis if that is an element."""
+    conflict_remedy: str = ""
     """The end of the message for an element on which two tiles disagree."""
+    gap_cause: str = ""
+    """Unless empty, it ends the message for an element that no tile has."""
 
-    def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
-        return load_arrays(self.storage, [(self, key)])[0]
+    def load_values(self, key: Sequence[Indexes | int]) -> NDArray[Any]:
+        """Returns the outer product of `key`, whose indexes may be in any order."""
+        return load_arrays(self.files.storage, [(self, key)])[0]
+
+    def open_tile(self, row: int) -> Tile:
+        """Returns one row of `tiles`. It opens and decodes that file's variable if necessary."""
+        file = self.files.get_file(int(self.tiles.file_indexes[row]))
+        decoded = file.get_axis_variable(self.name)
+        origin, starts, stops = self.tiles.bounds[row].tolist()
+        # A saved dataset may have been edited.
+        axes = zip(*map(reversed, (origin, starts, stops, decoded.shape)), strict=False)
+        if decoded.ndim > len(origin) or any(not o <= a <= b <= o + n for o, a, b, n in axes):
+            raise InvalidRequestError(
+                f"variable {self.name!r} of {file.url} has the shape {decoded.shape}, which does "
+                "not fit the dataset; open it again from its URL"
+            )
+        extent = tuple(map(range, starts, stops))
+        return Tile(file.url, decoded, file.get_source(self.name), tuple(origin), extent)
 
 
 ArrayRequest: TypeAlias = tuple[TiledArray, Sequence[Indexes | int]]
@@ -131,18 +130,17 @@ class _Axis:
 class _Result:
     """The values of one selection, while its blocks arrive."""
 
-    def __init__(self, array: TiledArray, key: Sequence[Indexes | int]) -> None:
+    def __init__(
+        self, array: TiledArray, key: Sequence[Indexes | int], checks_coverage: bool = True
+    ) -> None:
         axes, self._final_shape = split_key(key)
         self.array, self.axes = array, list(map(_Axis, axes))
         self.shape = tuple(axis.length for axis in self.axes)
         self.values: NDArray[Any] | None = None
-        spans = (tuple(map(_Axis.find_span, self.axes, tile.extent)) for tile in array.tiles)
-        self.tiles = [
-            (tile, tile_spans)
-            for tile, tile_spans in zip(array.tiles, spans, strict=True)
-            if all(tile_spans)
-        ]
-        self._has_overlap = 0 not in self.shape and self._check_coverage()
+        self.rows = array.tiles.find_rows([axis.ascending for axis in self.axes])
+        bounds = array.tiles.bounds[self.rows].tolist()
+        self.spans = [tuple(map(_Axis.find_span, self.axes, map(range, *b[1:]))) for b in bounds]
+        self._has_overlap = checks_coverage and 0 not in self.shape and self._check_coverage()
         self._is_written: NDArray[np.bool_] | None = None
 
     def get_values(self) -> NDArray[Any]:
@@ -152,14 +150,17 @@ class _Result:
 
     def _check_coverage(self) -> bool:
         """Fails if no tile has some selected element. Returns whether several tiles have one."""
+        if len(self.spans) == 1 and all(
+            len(span) == len(axis.ascending)
+            for span, axis in zip(self.spans[0], self.axes, strict=True)
+        ):
+            return False
         edges = [
-            sorted(
-                {0, len(axis.ascending)}.union(*((s[i].start, s[i].stop) for _, s in self.tiles))
-            )
+            sorted({0, len(axis.ascending)}.union(*((s[i].start, s[i].stop) for s in self.spans)))
             for i, axis in enumerate(self.axes)
         ]
         counts = np.zeros([len(axis_edges) - 1 for axis_edges in edges], int)
-        for _, spans in self.tiles:
+        for spans in self.spans:
             cells = (
                 slice(bisect.bisect_left(e, span.start), bisect.bisect_left(e, span.stop))
                 for e, span in zip(edges, spans, strict=True)
@@ -176,10 +177,10 @@ class _Result:
         """Stores the `values` that the file `url` has for `spans`."""
         if self.values is None:
             # xarray predicts the type of decoded times from the first and the last one only.
-            dtype = values.dtype if len(self.array.tiles) == 1 else self.array.dtype
+            dtype = values.dtype if len(self.array.tiles.file_indexes) == 1 else self.array.dtype
             self.values = np.empty(self.shape, dtype)
             self._is_written = np.zeros(self.shape, bool) if self._has_overlap else None
-        dtype = find_common_dtype(self.array.name, [self.values.dtype, values.dtype])
+        dtype = find_common_dtype(str(self.array.name), [self.values.dtype, values.dtype])
         self.values = self.values.astype(dtype, copy=False)
         mappings = list(map(_Axis.map_span, self.axes, spans))
         values = values.reshape(list(map(len, spans)))
@@ -231,12 +232,12 @@ class Block(NamedTuple):
 
 def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDArray[Any]]:
     """Returns the outer product of the indexes in each array."""
-    _check_result_size(requests)
+    check_result_size(_count_result_bytes(requests))
     results, blocks = _plan_results(requests)
     reads = [read for block in blocks for read in _get_reads(block)]
     total_bytes = sum(block.byte_count for block in blocks)
     if total_bytes <= _MAX_UNDIVIDED_BYTES:
-        _decode_blocks(blocks, _drain_results(execute_reads(storage, reads)))
+        _decode_blocks(blocks, _drain_results(_execute_distinct_reads(storage, reads)))
     else:
         window_bytes = np.clip(total_bytes * _WINDOW_SHARE, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES)
         with closing(storage.iter_results(reads, int(window_bytes))) as contents:
@@ -244,12 +245,25 @@ def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDAr
     return [result.get_values() for result in results]
 
 
+def _execute_distinct_reads(storage: Storage, reads: Sequence[Read]) -> list[bytes | None]:
+    """Reads a chunk once, even if several selections have a part of it."""
+    keys = [
+        (read.url, read.start, read.end, *map(tuple, read.patterns or ()))
+        if len(read.patterns or ()) < 2
+        else index
+        for index, read in enumerate(reads)
+    ]
+    distinct = dict(zip(keys, reads, strict=True))
+    results = dict(zip(distinct, execute_reads(storage, list(distinct.values())), strict=True))
+    return [results[key] for key in keys]
+
+
 class Prefetch(ExitStack):
     """Starts the reads of `load_arrays` as one request. `close` cancels them."""
 
     def __init__(self, storage: Storage, requests: Sequence[ArrayRequest]) -> None:
         super().__init__()
-        _check_result_size(requests)
+        check_result_size(_count_result_bytes(requests))
         self._results, self._blocks = _plan_results(requests)
         reads = [read for block in self._blocks for read in _get_reads(block)]
         self._future = self.enter_context(start_reads(storage, reads))
@@ -290,13 +304,11 @@ def _decode_blocks(blocks: Sequence[Block], contents: IndexedResults) -> None:
         raise CepError(f"the request has ended after {result_count} of {len(owners)} reads")
 
 
-def list_selected_tiles(requests: Iterable[ArrayRequest]) -> list[Tile]:
-    """Returns the tiles that have values of `requests`, without reading any."""
-    tiles = []
-    for array, key in requests:
-        axes = list(map(_Axis, split_key(key)[0]))
-        tiles += [tile for tile in array.tiles if all(map(_Axis.find_span, axes, tile.extent))]
-    return tiles
+def find_selected_files(request: ArrayRequest) -> NDArray[np.intp]:
+    """Returns the indexes of the files that have values of `request`, without opening any."""
+    array, key = request
+    axes = [_Axis(indexes).ascending for indexes in split_key(key)[0]]
+    return array.tiles.file_indexes[array.tiles.find_rows(axes)]
 
 
 class TileSelection(NamedTuple):
@@ -313,14 +325,26 @@ class TileSelection(NamedTuple):
 
 def list_tile_selections(requests: Iterable[ArrayRequest]) -> list[TileSelection]:
     """Returns what `requests` have to read from each of their files."""
-    selections = []
-    for array, key in requests:
-        axes = list(map(_Axis, split_key(key)[0]))
-        for tile in array.tiles:
-            spans = list(map(_Axis.find_span, axes, tile.extent))
-            if (encoded := tile.encoded) is not None and all(spans):
-                selections.append(TileSelection(encoded, _select_in_tile(axes, tile, spans)))
-    return selections
+    results = [_Result(*request, checks_coverage=False) for request in requests]
+    return [
+        TileSelection(tile.encoded, _select_in_tile(result.axes, tile, spans))
+        for result, tile, spans in _open_tiles(results)
+        if tile.encoded is not None
+    ]
+
+
+def _open_tiles(results: Sequence[_Result]) -> list[tuple[_Result, Tile, tuple[range, ...]]]:
+    """Returns each selected tile with its spans. The files of all `results` open together."""
+    file_indexes = defaultdict[FileSet, list[int]](list)
+    for result in results:
+        file_indexes[result.array.files] += result.array.tiles.file_indexes[result.rows].tolist()
+    for files, indexes in file_indexes.items():
+        files.open_files(indexes)
+    return [
+        (result, result.array.open_tile(row), spans)
+        for result in results
+        for row, spans in zip(result.rows.tolist(), result.spans, strict=True)
+    ]
 
 
 def plan_blocks(requests: Sequence[ArrayRequest]) -> list[Block]:
@@ -339,8 +363,12 @@ def find_common_dtype(name: str, dtypes: Sequence[np.dtype[Any]]) -> np.dtype[An
     return dtypes[0] if len(set(dtypes)) == 1 else np.result_type(*set(dtypes))
 
 
-def _check_result_size(requests: Sequence[ArrayRequest]) -> None:
-    byte_count = sum(math.prod(split_key(key)[1]) * array.dtype.itemsize for array, key in requests)
+def _count_result_bytes(requests: Sequence[ArrayRequest]) -> int:
+    return sum(math.prod(split_key(key)[1]) * array.dtype.itemsize for array, key in requests)
+
+
+def check_result_size(byte_count: int) -> None:
+    """Refuses a result that cannot fit in memory."""
     if byte_count > (limit := os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")):
         raise InvalidRequestError(
             f"a result of {byte_count} bytes exceeds this machine's memory of {limit} bytes; "
@@ -356,23 +384,24 @@ def _plan_results(
     requests: Sequence[ArrayRequest],
 ) -> tuple[list[_Result], list[Block]]:
     results = [_Result(*request) for request in requests]
-    parts = [(result, tile, spans) for result in results for tile, spans in result.tiles]
+    parts = _open_tiles(results)
     total_bytes = sum(_count_bytes(tile, _select_in_tile(r.axes, tile, s)) for r, tile, s in parts)
     is_divided = total_bytes > _MAX_UNDIVIDED_BYTES
     block_bytes = total_bytes // _BLOCK_COUNT if is_divided else total_bytes
-    blocks = []
+    pieces = []
+    selections_by_array = defaultdict[EncodedArray, list[Selection]](list)
     for result, tile, tile_spans in parts:
-        spans = list(
-            _split_spans(
-                tile, _select_in_tile(result.axes, tile, tile_spans), tile_spans, block_bytes
-            )
-        )
-        selections = [_select_in_tile(result.axes, tile, block_spans) for block_spans in spans]
-        plans = [None] * len(spans) if tile.encoded is None else tile.encoded.plan_reads(selections)
-        blocks += [
-            Block(result, block_spans, tile, selection, plan, _count_bytes(tile, selection))
-            for block_spans, selection, plan in zip(spans, selections, plans, strict=True)
-        ]
+        tile_selection = _select_in_tile(result.axes, tile, tile_spans)
+        for spans in _split_spans(tile, tile_selection, tile_spans, block_bytes):
+            selection = _select_in_tile(result.axes, tile, spans) if is_divided else tile_selection
+            pieces.append((result, spans, tile, selection))
+            if tile.encoded is not None:
+                selections_by_array[tile.encoded].append(selection)
+    plans = {array: iter(array.plan_reads(items)) for array, items in selections_by_array.items()}
+    blocks = []
+    for result, spans, tile, selection in pieces:
+        plan = None if tile.encoded is None else next(plans[tile.encoded])
+        blocks.append(Block(result, spans, tile, selection, plan, _count_bytes(tile, selection)))
     return results, blocks
 
 

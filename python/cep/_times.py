@@ -1,34 +1,60 @@
-"""Missing times of cftime, which has no value for them. xarray decodes them as the epoch."""
+"""Decodes times. cftime has no value for a missing one, which xarray decodes as the epoch."""
 
-from collections.abc import Mapping
-from contextlib import ExitStack
+from collections.abc import Hashable, Iterable, Mapping
 from typing import Any
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
+from xarray.coding.times import decode_cf_datetime
 
 from cep._fill_values import list_declared_fill_values
-from cep._formats import EncodedDataset
 from cep.errors import InvalidRequestError
 
+_CONVERSION_ATTRIBUTES = {"_Unsigned", "add_offset", "dtype", "missing_value", "scale_factor"}
 
-def decode_dataset(url: str, encoded: EncodedDataset, options: Mapping[str, Any]) -> xr.Dataset:
-    """Like `xarray.decode_cf`, but refuses an index of cftime values with a missing one."""
-    with ExitStack() as stack:
-        reads = {
-            name: stack.enter_context(array.record_values())
-            for name, array in encoded.arrays.items()
-        }
-        dataset = xr.decode_cf(encoded, **options)
-    for name in dataset.xindexes:
-        variable = dataset.variables[name]
-        if variable.dtype == object and any(_find_missing(variable, v).any() for v in reads[name]):
-            raise InvalidRequestError(
-                f"coordinate {name!r} of {url} has a missing time, which an index of cftime "
-                "values cannot represent; pass decode_times=False"
-            )
-    return dataset
+
+def has_time_units(attributes: Mapping[Any, Any]) -> bool:
+    """Returns whether xarray decodes a variable with `attributes` as times."""
+    return isinstance(units := attributes.get("units"), str) and "since" in units
+
+
+def decode_plain_times(
+    stored: NDArray[Any], attributes: Mapping[Any, Any], options: Mapping[str, Any]
+) -> NDArray[Any] | None:
+    """Returns the times of `xarray.decode_cf(**options)` in a quarter of its time.
+
+    The result is None if the values need any other conversion, or are invalid.
+    """
+    coder, use_cftime = options.get("decode_times", True), options.get("use_cftime")
+    if coder is True and not isinstance(use_cftime, Mapping):
+        coder = xr.coders.CFDatetimeCoder(use_cftime)
+    if (
+        not isinstance(coder, xr.coders.CFDatetimeCoder)
+        or not has_time_units(attributes)
+        or not _CONVERSION_ATTRIBUTES.isdisjoint(attributes)
+        or stored.dtype.kind not in "iuf"
+        or (
+            np.isnan(stored) | (stored == np.ravel(attributes.get("_FillValue", np.nan))[:, None])
+        ).any()
+    ):
+        return None
+    units, calendar = attributes["units"], attributes.get("calendar")
+    try:
+        return decode_cf_datetime(stored, units, calendar, coder.use_cftime, coder.time_unit)
+    except (ArithmeticError, LookupError, TypeError, ValueError):
+        return None
+
+
+def check_index_times(
+    url: str, name: Hashable, variable: xr.Variable, stored: Iterable[NDArray[Any]]
+) -> None:
+    """Refuses an index of cftime values if one of its `stored` values is missing."""
+    if variable.dtype == object and any(_find_missing(variable, part).any() for part in stored):
+        raise InvalidRequestError(
+            f"coordinate {name!r} of {url} has a missing time, which an index of cftime "
+            "values cannot represent; pass decode_times=False"
+        )
 
 
 def mask_missing_times(

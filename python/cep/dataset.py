@@ -4,20 +4,25 @@
 # ruff: noqa: ANN401
 
 import glob
+import itertools
 import operator
 import os
-from collections.abc import Generator, Iterable, Mapping
-from contextlib import ExitStack
+from collections.abc import Generator, Hashable, Iterable, Mapping
+from pathlib import Path
 from typing import Any
 
 import xarray as xr
 
-from cep._arguments import PathArgument, join_url, split_url
+from cep._arguments import PathArgument, expand_path, is_latest, join_url, split_url
 from cep._blocks import load_blocks, split_indexes
-from cep._combination import DatasetOptions, open_combined_dataset
+from cep._combination import combine_files
+from cep._files import DatasetOptions, FileSet, VariableSchema
 from cep._globs import check_order, sort_paths
 from cep._iterator import BlockIterator
+from cep._lazy import LazyArray, SelectedArray
 from cep._monitor import monitor_availability
+from cep._reads import PendingRead
+from cep._saved import load_dataset, save_dataset
 from cep._storage import ClusterStorage
 from cep._tiles import list_tile_selections, load_arrays
 from cep.errors import InvalidRequestError, PathNotFoundError
@@ -51,7 +56,8 @@ def read_dataset(
         sel: A value, a list or an inclusive slice for each coordinate. A slice of longitudes runs
             eastward modulo a full circle, so it may cross the boundary of the grid. Slices of
             curvilinear coordinates select each row and column that has a point in all of them.
-        isel: An index, a list or a slice for each of some other dimensions.
+        isel: An index, a list or a slice for each of some other dimensions. In both, a
+            `DataArray` with dimensions of its own selects points, as in xarray.
         method: How the values and lists in `sel` match, such as `"nearest"`, as in xarray.
         tolerance: The largest distance that `method` accepts.
         group: The path of a group within each file. The default is the root group.
@@ -76,11 +82,11 @@ def read_dataset(
         return reader.read(variables, sel=sel, isel=isel, method=method, tolerance=tolerance)
 
 
-class DatasetReader(ExitStack):
+class DatasetReader:
     """An open dataset, for many selections that share one read of the metadata and coordinates.
 
-    The arguments are those of `read_dataset`. Use it in a `with` statement or call `close`, and do
-    not share it between threads.
+    The arguments are those of `read_dataset`. Threads may share it, and it can be pickled, forked
+    and saved. A copy opens only the files that it reads.
     """
 
     def __init__(
@@ -94,13 +100,74 @@ class DatasetReader(ExitStack):
         storage_options: Mapping[str, Any] | None = None,
         **decode_options: Any,
     ) -> None:
-        super().__init__()
         filesystem = get_shared_filesystem(config, storage_options)
-        self._storage = ClusterStorage(filesystem.client)
         is_ordered = concat_dim is not None
         urls = expand_urls(filesystem, list_urls(url, is_ordered), is_ordered)
         options = DatasetOptions(urls, group, concat_dim, share_index, decode_options)
-        self._combined = self.enter_context(open_combined_dataset(self._storage, options))
+        self._combined = combine_files(FileSet(ClusterStorage(filesystem.client), options))
+
+    @classmethod
+    def load(
+        cls,
+        path: PathArgument,
+        *,
+        config: PathArgument | None = None,
+        storage_options: Mapping[str, Any] | None = None,
+    ) -> "DatasetReader":
+        """Returns the reader that `save` has written to the local file `path`.
+
+        It runs no code from that file. It raises `InvalidRequestError` if the file is damaged, or
+        if one of its versions has another digest in this cluster.
+        """
+        storage = ClusterStorage(get_shared_filesystem(config, storage_options).client)
+        reader = cls.__new__(cls)
+        reader._combined = load_dataset(storage, Path(expand_path(path)))
+        return reader
+
+    def save(self, path: PathArgument) -> None:
+        """Writes the metadata, the indexes and the digests of the versions to the file `path`."""
+        save_dataset(self._combined, Path(expand_path(path)))
+
+    def close(self) -> None:
+        """Frees the handles of the files."""
+        self._combined.files.close()
+
+    def __enter__(self) -> "DatasetReader":  # noqa: PYI034
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def __dask_tokenize__(self) -> object:
+        files = self._combined.files
+        return type(self).__name__, files.digests, vars(files.options)
+
+    @property
+    def variables(self) -> dict[Hashable, VariableSchema]:
+        """The `dims`, `shape`, `dtype`, `attrs` and `encoding` of each variable and coordinate."""
+        variables = self._combined.dataset.variables.items()
+        return {name: VariableSchema.from_variable(v.copy(deep=False)) for name, v in variables}
+
+    @property
+    def data_vars(self) -> list[Hashable]:
+        """The names of the variables that are no coordinates."""
+        return list(self._combined.dataset.data_vars)
+
+    @property
+    def sizes(self) -> dict[Hashable, int]:
+        """The length of each dimension."""
+        return dict(self._combined.dataset.sizes)
+
+    @property
+    def attrs(self) -> dict[Hashable, Any]:
+        """The global attributes."""
+        return dict(self._combined.dataset.attrs)
+
+    @property
+    def _storage(self) -> ClusterStorage:
+        storage = self._combined.files.storage
+        assert isinstance(storage, ClusterStorage)
+        return storage
 
     def read(
         self,
@@ -112,13 +179,36 @@ class DatasetReader(ExitStack):
         tolerance: object = None,
     ) -> xr.Dataset:
         """Returns one selection in memory, like `read_dataset`."""
+        batch = self.read_batch(
+            variables, sel=[sel or {}], isel=[isel or {}], method=method, tolerance=tolerance
+        )
+        return batch[0]
+
+    def read_batch(
+        self,
+        variables: str | Iterable[str] | None = None,
+        *,
+        sel: Iterable[Mapping[str, Any]] | None = None,
+        isel: Iterable[Mapping[str, Any]] | None = None,
+        method: str | None = None,
+        tolerance: object = None,
+    ) -> list[xr.Dataset]:
+        """Returns the result of `read` for each item of `sel` or `isel`, with one request.
+
+        If both are given, they must have the same length.
+        """
+        if isinstance(sel, Mapping) or isinstance(isel, Mapping) or sel is None and isel is None:
+            raise TypeError("read_batch needs sel or isel as a list with one mapping per selection")
+        labels, positions = (None if items is None else list(items) for items in (sel, isel))
+        if labels is not None and positions is not None and len(labels) != len(positions):
+            raise InvalidRequestError(f"sel has {len(labels)} items, but isel has {len(positions)}")
         names = list_names(variables)
-        indexes = self._combined.find_indexes(names, sel, isel, method, tolerance)
-        subset, requests = self._combined.select_subset(names, indexes)
-        arrays = load_arrays(self._storage, list(requests.values()))
-        for name, values in zip(requests, arrays, strict=True):
-            subset.variables[name].data = values
-        return subset
+        reads = [
+            PendingRead(self._combined, names, label or {}, position or {}, method, tolerance)
+            for label, position in itertools.zip_longest(labels or (), positions or ())
+        ]
+        results = iter(load_arrays(self._storage, [i for read in reads for i in read.requests]))
+        return [read.build_result([next(results) for _ in read.requests]) for read in reads]
 
     def iter_blocks(
         self,
@@ -151,6 +241,28 @@ class DatasetReader(ExitStack):
         return BlockIterator(generate_blocks())
 
 
+def build_lazy_dataset(
+    reader: DatasetReader,
+    variables: str | Iterable[str] | None,
+    sel: Mapping[str, Any] | None,
+    isel: Mapping[str, Any] | None,
+    method: str | None,
+    tolerance: object,
+) -> xr.Dataset:
+    """Returns the result of `reader.read`, whose values load on demand."""
+    combined, names = reader._combined, list_names(variables)
+    indexes = combined.find_indexes(names, sel, isel, method, tolerance)
+    subset, requests = combined.select_subset(names, indexes)
+    for name, request in requests.items():
+        variable, array = subset.variables[name], SelectedArray(*request)
+        variable.data = LazyArray(array)
+        stored_chunks = variable.encoding.get("preferred_chunks", {})
+        variable.encoding["preferred_chunks"] = array.find_preferred_chunks(
+            variable.dims, stored_chunks
+        )
+    return subset
+
+
 def list_names(variables: str | Iterable[str] | None) -> list[str] | None:
     """Returns the argument `variables` as a list. None stands for all variables."""
     if variables is None:
@@ -171,8 +283,13 @@ def expand_urls(filesystem: CepFileSystem, urls: list[str], is_ordered: bool) ->
     """Replaces each glob in `urls` by its matches, whose order must be clear if `is_ordered`."""
     if not urls:
         raise InvalidRequestError("url is an empty list")
+    # All files of `NAME@latest` must come from one version.
+    aliases = {version for url in urls if is_latest(version := split_url(url)[0])}
+    versions = {alias: filesystem.client.resolve_url(alias) for alias in aliases}
     paths = []
     for url in urls:
+        if (alias := split_url(url)[0]) in versions:
+            url = os.fspath(url).replace(alias, versions[alias], 1)
         path = join_url(*split_url(url))
         if not glob.has_magic(path):
             paths.append(path)

@@ -184,7 +184,9 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     def modified(self, path: str) -> datetime.datetime:
         """Returns the time that `cep mount` reports, which depends only on the version's digest."""
         with _report_version_as_path(self.client, path):
-            digest = self.client.binding.get_digest(*split_url(path)).wait()
+            digest = self.client.binding.get_digest(
+                *split_url(self.client.resolve_url(path))
+            ).wait()
         seconds = int.from_bytes(bytes.fromhex(digest[:8]), "little") >> 4
         return _FIRST_MODIFICATION_TIME + datetime.timedelta(seconds=seconds)
 

@@ -14,11 +14,11 @@ from typing import Any
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.backends import CachingFileManager
+from xarray.backends import BackendArray, CachingFileManager
 from xarray.core import indexing
 
-from cep._arguments import PathArgument, convert_patterns, expand_path, split_url
-from cep._combination import expand_iterators, open_combined_dataset
+from cep._arguments import PathArgument, convert_patterns, expand_path, is_latest, split_url
+from cep._combination import open_combined_dataset
 from cep._description import (
     FORMAT_VERSION,
     SUFFIX,
@@ -27,11 +27,12 @@ from cep._description import (
     check_replaceable,
 )
 from cep._download_plan import DownloadPlan, PlanFile
+from cep._files import expand_iterators
 from cep._fork import ProcessLock
-from cep._indexes import Indexes, convert_to_array, convert_to_indexer
+from cep._lazy import LazyArray, SelectedArray
 from cep._packed import PackedOutput, read_index
 from cep._recording import OutputStorage, RecordingStorage
-from cep._tiles import OuterIndexedArray, load_arrays, plan_blocks
+from cep._tiles import plan_blocks
 from cep.client import Client, Download
 from cep.dataset import expand_urls, list_names, list_urls
 from cep.errors import InvalidRequestError, VersionRemovedError
@@ -75,8 +76,12 @@ def download_dataset(
     binding = filesystem.client.binding
     plan_file = PlanFile(path, [binding.get_authority(), selection, indexers])
     is_rerun = not overwrite and os.path.exists(f"{path}.cep/request")
+    # `NAME@latest` keeps its version only until the download is complete.
+    has_alias = any(is_latest(split_url(item)[0]) for item in items)
+    may_use_plan = not has_alias or os.path.exists(f"{path}.cep/payload")
     try:
-        plan = plan_file.load_plan() or _plan_download(filesystem, selection, indexers)
+        stored_plan = plan_file.load_plan() if may_use_plan else None
+        plan = stored_plan or _plan_download(filesystem, selection, indexers)
         _check_description(path, plan.description.selection, overwrite)
         # A state directory would make a file of the user look like an earlier output.
         if overwrite or not os.path.lexists(path) or os.path.isdir(f"{path}.cep"):
@@ -155,7 +160,11 @@ def _plan_download(
     resolved = replace(selection, urls=urls, indexes=indexes)
     description = Description(digest, resolved, storage.listing, stored_format or FORMAT_VERSION)
     arrays = (combined.arrays[name] for name in requests.keys() & combined.dataset.data_vars)
-    placements = frozenset((a.shape, tile.url, tile.origin) for a in arrays for tile in a.tiles)
+    placements = frozenset(
+        (array.shape, index, tuple(bounds[0]))
+        for array in arrays
+        for index, bounds in zip(array.tiles.file_indexes, array.tiles.bounds.tolist(), strict=True)
+    )
     return DownloadPlan(patterns, description, placements)
 
 
@@ -188,7 +197,7 @@ def open_output(path: PathArgument) -> xr.Dataset:
             variable = dataset.variables[name]
             array = _OutputArray(manager, name, variable.shape, variable.dtype)
             # The same wrappers as in `xarray.open_dataset`, which keep assigned values.
-            lazy_array: Any = _LazyArray(array)
+            lazy_array: Any = LazyArray(array)
             writable_array = indexing.CopyOnWriteArray(lazy_array)
             variable.data = indexing.MemoryCachedArray(writable_array)  # type: ignore[no-untyped-call]
     dataset.set_close(manager.close)
@@ -210,36 +219,14 @@ class _Output(ExitStack):
             raise InvalidRequestError(
                 f"{path} and {path}{SUFFIX} belong to different versions; download it again"
             )
-        self._storage, selection = OutputStorage(packed, description.listing), description.selection
+        storage, selection = OutputStorage(packed, description.listing), description.selection
         combined = self.enter_context(
-            open_combined_dataset(self._storage, selection, description.format_version)
+            open_combined_dataset(storage, selection, description.format_version)
         )
         self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)
-        self._lock = ProcessLock()
-
-    def load_values(self, name: Hashable, key: list[Indexes | int]) -> NDArray[Any]:
-        """Returns the outer selection `key` of the variable `name` of `subset`."""
-        array, subset_key = self.requests[name]
-        items = iter(key)
-        key = [i if isinstance(i, int) else _select_indexes(i, next(items)) for i in subset_key]
-        with self._lock:
-            return load_arrays(self._storage, [(array, key)])[0]
 
 
-class _LazyArray(indexing.LazilyIndexedArray):
-    """xarray's class returns a whole axis for a reversed slice that starts before it."""
-
-    __slots__ = ()
-
-    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
-        items = (
-            slice(0, 0) if isinstance(item, slice) and not range(length)[item] else item
-            for item, length in zip(new_key.tuple, self.shape, strict=False)
-        )
-        return super()._updated_key(type(new_key)(tuple(items)))
-
-
-class _OutputArray(OuterIndexedArray):
+class _OutputArray(BackendArray):
     """A variable of an output, which `manager` opens again in another process."""
 
     def __init__(
@@ -252,9 +239,9 @@ class _OutputArray(OuterIndexedArray):
         self._manager, self._name = manager, name
         self.shape, self.dtype = shape, dtype
 
-    def load_values(self, key: list[Indexes | int]) -> NDArray[Any]:
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         with self._manager.acquire_context() as output:
-            return output.load_values(self._name, key)
+            return SelectedArray(*output.requests[self._name])[key]
 
 
 def _hash_description(path: str) -> bytes:
@@ -278,10 +265,3 @@ def _check_description(path: str, selection: DatasetSelection, overwrite: bool) 
         raise InvalidRequestError(
             f"{path} has another selection; pass overwrite=True to replace it"
         )
-
-
-def _select_indexes(indexes: Indexes, positions: Indexes | int) -> Indexes | int:
-    if isinstance(positions, int):
-        return int(indexes[positions])
-    indexer = convert_to_indexer(positions)
-    return indexes[indexer] if isinstance(indexer, slice) else convert_to_array(indexes)[indexer]

@@ -4,7 +4,9 @@
 """
 
 import itertools
+import math
 import os
+import pickle
 import random
 from contextlib import suppress
 from pathlib import Path
@@ -77,6 +79,38 @@ def assert_same(result: xr.Dataset, expected: xr.Dataset) -> None:
             assert result.variables[name].dtype == variable.dtype.newbyteorder("="), name
 
 
+def choose_points(generator: random.Random, dataset: xr.Dataset) -> dict[str, object]:
+    """Returns indexers for `isel`, of which some have dimensions in common."""
+    lengths, indexers = {"a": generator.choice([0, 1, 4, 9]), "b": 2}, {}
+    for name, length in dataset.sizes.items():
+        if generator.random() < 0.6:
+            dimensions = generator.choice(["a", "a", "a", "ab", "ba", "b"])
+            shape = [lengths[dimension] for dimension in dimensions]
+            values = generator.choices(range(-length, length), k=math.prod(shape))
+            indexers[name] = xr.DataArray(np.array(values, int).reshape(shape), dims=[*dimensions])
+        elif generator.random() < 0.5:
+            indexers[name] = choose_position(generator, length, margin=0)
+    return indexers
+
+
+def check_copy(generator: random.Random, reader: cep.DatasetReader, original: xr.Dataset) -> None:
+    """Compares the engine and a batch of pointwise reads of `reader` with `original`."""
+    selection = choose_selection(generator, original)
+    print(selection)
+    lazy = pickle.loads(pickle.dumps(xr.open_dataset(reader, engine="cep", **selection)))
+    assert_same(lazy.load(), select_with_xarray(original, selection))
+    original = original.drop_vars("covariance", errors="ignore")
+    names, batch = list(original.data_vars), [choose_points(generator, original) for _ in range(2)]
+    print(batch)
+    for result, indexers in zip(reader.read_batch(names, isel=batch), batch, strict=True):
+        assert_same(result, original[names].isel(indexers, missing_dims="ignore"))
+    field = xr.open_dataset(reader, engine="cep", variables="field").field.variable
+    if all(np.size(item) for item in batch[0].values()):
+        key = {name: getattr(item, "variable", item) for name, item in batch[0].items()}
+        selected = (item.isel(key, "ignore").T for item in (field, original.field.variable))
+        xr.testing.assert_identical(*selected)
+
+
 def check_selections(
     generator: random.Random, url: object, original: xr.Dataset, output: Path, **options: object
 ) -> None:
@@ -93,6 +127,9 @@ def check_selections(
             print(selection)
             expected = select_with_xarray(original, selection)
             assert_same(reader.read(**selection), expected)
+            if index == 0:
+                reader.save(output.with_name("saved"))
+                check_copy(generator, cep.DatasetReader.load(output.with_name("saved")), original)
 
     cep.download_dataset(url, output=output, **selection, **options)
     with cep.open_output(output) as dataset:

@@ -306,8 +306,11 @@ def test_zarr_2_sees_an_os_error_only_for_an_absent_chunk(
 @pytest.mark.parametrize("mode", ["w", "w-", "a"])
 def test_zarr_write_says_that_cep_is_read_only(tree: str, mode: str) -> None:
     for version in (tree, "result@v1"):
-        with pytest.raises((OSError, RuntimeError), match="read-only"):
+        with pytest.raises((KeyError, OSError, RuntimeError)) as raised:
             xr.Dataset({"v": ("x", [1])}).to_zarr(f"cep://{version}/result.zarr", mode=mode)
+        # zarr-python 2 raises a `KeyError` from it.
+        is_wrapped = isinstance(raised.value, KeyError)
+        assert "read-only" in str(raised.value.__cause__ if is_wrapped else raised.value)
 
 
 def test_modification_time_depends_on_the_digest(

@@ -1,4 +1,4 @@
-"""The alias `NAME@latest` in the client and in the filesystem."""
+"""The alias `NAME@latest` in the client, in the filesystem and in datasets."""
 
 import pickle
 import uuid
@@ -9,6 +9,7 @@ from pathlib import Path
 import fsspec
 import numpy as np
 import pytest
+import xarray as xr
 from local_cluster import LocalCluster
 
 import cep
@@ -80,3 +81,17 @@ def test_reads_by_path_refuse_the_alias(
         with pytest.raises(cep.InvalidRequestError, match=f"use {version}"):
             read()
     assert not (tmp_path / "copy").exists()
+
+
+def test_a_dataset_keeps_its_version(name: str, seal_version: Sealer, tmp_path: Path) -> None:
+    url, output = f"cep://{name}@latest/a*", tmp_path / "output"
+    readers, datasets = [], []
+    for value in (1, 2):
+        content = bytes(xr.Dataset({"v": ("x", [value])}).to_netcdf(engine="scipy"))
+        version = seal_version(str(value), content)
+        readers.append(pickle.dumps(cep.DatasetReader(url)))
+        datasets.append(xr.open_dataset(url, engine="cep", chunks={}))
+        assert cep.download_dataset(url, output=output, overwrite=True).version == version
+        assert cep.open_output(output).v == value
+    assert [pickle.loads(reader).read().v.item() for reader in readers] == [1, 2]
+    assert (datasets[1] - datasets[0]).v.values == [1]

@@ -1,8 +1,9 @@
 """Where the variables of each dataset format lie. Each format imports its own libraries."""
 
 import copy
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeAlias
 
@@ -10,11 +11,11 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 from xarray.backends import AbstractDataStore, BackendArray
+from xarray.conventions import CF_RELATED_DATA
 from xarray.core import indexing
 
-from cep._indexes import Indexes, convert_to_array, expand_key, split_key
+from cep._indexes import Indexes, build_outer_indexer, convert_to_array, expand_key, split_key
 from cep._storage import Read, Storage, execute_reads
-from cep.errors import InvalidRequestError
 
 Selection: TypeAlias = Sequence[Indexes]
 """The outer product of the indexes on each axis of an array. None of them is empty."""
@@ -22,12 +23,33 @@ Selection: TypeAlias = Sequence[Indexes]
 UNNAMED_VARIABLE = "__values__"
 """The stored name of the variable that xarray names None."""
 
+# These relate variables to each other, or the libraries hide them.
+_STRUCTURAL_ATTRIBUTES = frozenset(
+    {*CF_RELATED_DATA, "coordinates", "CLASS", "NAME", "least_significant_digit"}
+)
+# The array, the selection and the values of this thread's `provide_values`.
+_provided: ContextVar[tuple[object, Selection, NDArray[Any]] | None] = ContextVar(
+    "provided", default=None
+)
+
+
+def is_plain_attribute(name: str) -> bool:
+    """Returns whether the value of the attribute `name` affects at most its own variable."""
+    return not name.startswith("_") and name not in _STRUCTURAL_ATTRIBUTES
+
 
 class ReadPlan(NamedTuple):
     """The reads for a selection, and the function that turns their results into its values."""
 
     reads: list[Read]
     extract_values: Callable[[Sequence[Any]], NDArray[Any]]
+
+
+class AbsentArray(BackendArray):
+    """The shape and type of a variable that several files share. A read of it is an error."""
+
+    def __init__(self, shape: tuple[int, ...], dtype: np.dtype[Any]) -> None:
+        self.shape, self.dtype = shape, dtype
 
 
 class EncodedArray(BackendArray):
@@ -42,12 +64,26 @@ class EncodedArray(BackendArray):
         self.storage, self.shape = storage, shape
         self.dtype = dtype if dtype.isnative else dtype.newbyteorder("=")
         self.chunk_shape = (1,) * len(shape)
-        self._provided: tuple[Selection, NDArray[Any]] | None = None
+        self.cached_values: NDArray[Any] | None = None
+        """All values, if they are in memory."""
         self._recorded: list[NDArray[Any]] | None = None
 
     def plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         """Returns a plan for each of `selections`. It may read the index of the chunks."""
+        if (values := self.cached_values) is None:
+            return self._plan_reads(selections)
+
+        def plan_copy(selection: Selection) -> ReadPlan:
+            return ReadPlan([], lambda _: values[build_outer_indexer(selection)].copy())
+
+        return list(map(plan_copy, selections))
+
+    def _plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         raise NotImplementedError
+
+    def plan_whole_read(self) -> ReadPlan | None:
+        """Returns a plan for all values that needs no library. May raise `MissingBlocksError`."""
+        return None
 
     @contextmanager
     def open_copy(self, storage: Storage) -> Iterator["EncodedArray"]:
@@ -67,12 +103,12 @@ class EncodedArray(BackendArray):
 
     @contextmanager
     def provide_values(self, selection: Selection, values: NDArray[Any]) -> Iterator[None]:
-        """Answers a read of exactly `selection` with `values`, which the caller has read."""
-        self._provided = selection, values
+        """Answers this thread's read of exactly `selection` with `values`, which it has read."""
+        token = _provided.set((self, selection, values))
         try:
             yield
         finally:
-            self._provided = None
+            _provided.reset(token)
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
         support = indexing.IndexingSupport.OUTER
@@ -83,8 +119,9 @@ class EncodedArray(BackendArray):
         selection, shape = split_key(expand_key(key, self.shape))
         if 0 in shape:
             return np.empty(shape, self.dtype)
-        if self._provided and all(map(_are_equal, selection, self._provided[0])):
-            values = self._provided[1]
+        provided = _provided.get()
+        if provided and provided[0] is self and all(map(_are_equal, selection, provided[1])):
+            values = provided[2]
         else:
             [plan] = self.plan_reads([selection])
             values = plan.extract_values(execute_reads(self.storage, plan.reads))
@@ -104,16 +141,26 @@ class EncodedDataset(AbstractDataStore):
     encoding: dict[str, Any] = field(default_factory=dict)
     release_handle: Callable[[], None] = lambda: None
     """Closes the library's handle of the file. Each later read then opens one of its own."""
+    structure: Hashable = None
+    """Unless None, the files that have it differ only in their values and in plain attributes.
+
+    They share each item of `variables` whose attributes are equal.
+    """
 
     def get_variables(self) -> dict[Hashable, xr.Variable]:
+        return self.build_variables(self.variables)
+
+    def build_variables(self, names: Iterable[Hashable]) -> dict[Hashable, xr.Variable]:
+        """Returns new variables, which read from this file."""
         return {
             name: xr.Variable(
-                variable.dims,
+                (variable := self.variables[name]).dims,
                 indexing.LazilyIndexedArray(self.arrays[name]),
                 variable.attrs,
                 variable.encoding,
+                fastpath=True,
             )
-            for name, variable in self.variables.items()
+            for name in names
         }
 
     def get_attrs(self) -> Mapping[str, Any]:
@@ -121,26 +168,6 @@ class EncodedDataset(AbstractDataStore):
 
     def get_encoding(self) -> dict[str, Any]:
         return self.encoding
-
-
-def open_encoded_dataset(
-    storage: Storage, url: str, group: str
-) -> AbstractContextManager[EncodedDataset]:
-    """Opens the dataset at `url`: a Zarr group if it is a directory, and NetCDF otherwise."""
-    if storage.get_size(url) is None:
-        from cep._formats.zarr import open_zarr
-
-        return open_zarr(storage, url, group)
-    file = storage.open_file(url)
-    if file.read(3) != b"CDF":
-        from cep._formats.netcdf4 import open_netcdf4
-
-        return open_netcdf4(storage, url, file, group)
-    if group:
-        raise InvalidRequestError(f"{url} has no group {group!r}, because it is a NetCDF-3 file")
-    from cep._formats.netcdf3 import open_netcdf3
-
-    return open_netcdf3(storage, url, file)
 
 
 def _are_equal(left: Indexes, right: Indexes) -> bool:

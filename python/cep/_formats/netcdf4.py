@@ -22,7 +22,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from cep._fill_values import DEFAULT_FILL_VALUES
-from cep._fork import CachedProperty
+from cep._fork import CachedProperty, ProcessLock
 from cep._formats import UNNAMED_VARIABLE, EncodedArray, EncodedDataset, ReadPlan, Selection
 from cep._indexes import (
     ChunkSelection,
@@ -59,11 +59,11 @@ class _Location(NamedTuple):
     length: int
 
 
-class _Handle:
+class Handle:
     """The HDF5 handle of a file, which opens on demand. An open one takes 0.6 MB."""
 
     def __init__(self, file: StorageFile) -> None:
-        self.file = file
+        self.file, self._lock = file, ProcessLock()
         self._root: h5py.File | None = None
         self._close_root: Callable[[], object] = lambda: None
         self._datasets: dict[str, h5py.Dataset] = {}
@@ -74,7 +74,7 @@ class _Handle:
             # Each chunk is decoded once per read, so a chunk cache would only take memory.
             self._root = h5py.File(self.file, "r", rdcc_nbytes=0)
             # HDF5 crashes if it closes a Python file after the interpreter has ended.
-            self._close_root = weakref.finalize(self._root, self._root.close)
+            self._close_root = weakref.finalize(self, self._root.close)
         return self._root
 
     def get_dataset(self, name: str) -> h5py.Dataset:
@@ -84,47 +84,78 @@ class _Handle:
 
     def release(self) -> None:
         """Closes the handle now, and after each further use."""
-        self._root, self._datasets, self._is_released = None, {}, True
+        with self._lock:
+            self._is_released = True
+            self._close()
+
+    def _close(self) -> None:
+        self._root, self._datasets = None, {}
         self._close_root()
 
     @contextmanager
     def use(self) -> Iterator[None]:
-        """Encloses the calls of `get_dataset` and the use of their results."""
-        try:
-            with self.file.raise_interrupts():
-                yield
-        finally:
-            if self._is_released:
-                self.release()
+        """Encloses the calls of `get_dataset` and the use of their results, for one thread."""
+        with self._lock:
+            try:
+                with self.file.raise_interrupts():
+                    yield
+            finally:
+                if self._is_released:
+                    self._close()
 
 
-class _NetCdf4Array(EncodedArray):
+class PlainLayout(NamedTuple):
+    """How numbers are stored in chunks that divide only the first axis."""
+
+    dtype: np.dtype[Any]
+    chunk_length: int
+    filters: tuple[int, ...]
+
+
+class NetCdf4Array(EncodedArray):
     """A variable, whose HDF5 dataset may be shorter than its unlimited dimensions."""
 
     def __init__(
         self,
         storage: Storage,
         url: str,
-        handle: _Handle,
-        dataset: h5py.Dataset,
+        handle: Handle,
+        name: str,
         variable: xr.Variable,
         shape: tuple[int, ...],
+        chunk_shape: Sequence[int],
     ) -> None:
         super().__init__(storage, shape, variable.dtype)
-        self.url, self._handle, self._name, self._variable = url, handle, dataset.name, variable
-        self._properties = dataset.id.get_create_plist()
-        self._is_filtered = self._properties.get_nfilters() > 0
+        self.url, self._handle, self.name, self._variable = url, handle, name, variable
+        self.chunk_shape = chunk_shape
         self._locations: dict[_GridIndex, _Location | None] = {}
-        if (chunk_shape := dataset.chunks) and (
-            self._is_filtered or math.prod(chunk_shape) <= _MAX_UNDIVIDED_ELEMENT_COUNT
-        ):
-            self.chunk_shape = chunk_shape
 
     @property
     def _dataset(self) -> h5py.Dataset:
-        return self._handle.get_dataset(self._name)
+        return self._handle.get_dataset(self.name)
 
-    def plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
+    @property
+    def _properties(self) -> h5py.h5p.PropDCID:
+        """It is not kept, since h5py closes a file in time proportional to all of its objects."""
+        return self._dataset.id.get_create_plist()
+
+    @CachedProperty
+    def _is_filtered(self) -> bool:
+        return bool(self._properties.get_nfilters())
+
+    @CachedProperty
+    def plain_layout(self) -> PlainLayout | None:
+        """It is None for any other way to store the values."""
+        with self._handle.use():
+            dataset, properties = self._dataset, self._properties
+            chunks = dataset.chunks or dataset.shape
+            is_plain = dataset.dtype.kind in "iuf" and self._is_locatable
+            if not is_plain or dataset.shape != self.shape or chunks[1:] != self.shape[1:]:
+                return None
+            filters = (properties.get_filter(i)[0] for i in range(properties.get_nfilters()))
+            return PlainLayout(dataset.dtype, chunks[0] if chunks else 1, tuple(filters))
+
+    def _plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         with self._handle.use():
             plans = self._plan_stored_reads(selections)
         return list(map(self._pad_values, plans, selections))
@@ -133,7 +164,7 @@ class _NetCdf4Array(EncodedArray):
     def open_copy(self, storage: Storage) -> Iterator[EncodedArray]:
         array = copy.copy(self)
         array.storage, array._locations = storage, self._locations.copy()
-        array._handle = _Handle(self._handle.file.overlay_cache(storage.open_file(self.url)))
+        array._handle = Handle(self._handle.file.overlay_cache(storage.open_file(self.url)))
         try:
             yield array
         finally:
@@ -157,15 +188,16 @@ class _NetCdf4Array(EncodedArray):
 
     def _check_storage(self) -> None:
         """Refuses values that h5py would take from the wrong file, or that it cannot decode."""
-        name = f"variable {self._name!r} of {self.url}"
-        if self._properties.get_layout() == h5py.h5d.VIRTUAL:
+        name = f"variable {self.name!r} of {self.url}"
+        properties = self._properties
+        if properties.get_layout() == h5py.h5d.VIRTUAL:
             raise InvalidRequestError(f"{name} is an HDF5 virtual dataset; read its source files")
-        if self._properties.get_external_count():
+        if properties.get_external_count():
             raise InvalidRequestError(
                 f"{name} has HDF5 external storage; read that file with read_array"
             )
-        for index in range(self._properties.get_nfilters()):
-            code = self._properties.get_filter(index)[0]
+        for index in range(properties.get_nfilters()):
+            code = properties.get_filter(index)[0]
             if not h5py.h5z.filter_avail(code):
                 with suppress(ImportError):
                     import hdf5plugin  # noqa: F401
@@ -209,11 +241,14 @@ class _NetCdf4Array(EncodedArray):
     def _is_text(self) -> bool:
         return h5py.check_vlen_dtype(self._dataset.dtype) in (str, bytes)
 
-    def _create_output(self, selection: Selection) -> NDArray[Any]:
-        """Returns the values of `selection` within the dataset if no chunk of it is stored."""
+    @CachedProperty
+    def _unstored_value(self) -> object:
+        """The value of an element within the dataset whose chunk is not stored."""
         is_never_filled = self._properties.get_fill_time() == h5py.h5d.FILL_TIME_NEVER
-        value = self._fill_value if is_never_filled else self._dataset.fillvalue
-        return np.full(list(map(len, selection)), value, self.dtype)
+        return self._fill_value if is_never_filled else self._dataset.fillvalue
+
+    def _create_output(self, selection: Selection) -> NDArray[Any]:
+        return np.full(list(map(len, selection)), self._unstored_value, self.dtype)
 
     def _pad_values(self, plan: ReadPlan, selection: Selection) -> ReadPlan:
         """Extends the values of `plan` to those of `selection` that lie beyond the dataset."""
@@ -240,7 +275,7 @@ class _NetCdf4Array(EncodedArray):
             parts_by_axis.append(list(zip(runs, itertools.starmap(slice, bounds), strict=True)))
         # Without the chunk cache of this second handle, each run of elements would be one read.
         with h5py.File(self._handle.file, "r") as root:
-            dataset = root[self._name]
+            dataset = root[self.name]
             for parts in itertools.product(*parts_by_axis):
                 box, destination = [run for run, _ in parts], [target for _, target in parts]
                 output[tuple(destination) or ...] = self._read_box(dataset, box)
@@ -330,21 +365,18 @@ class _NetCdf4Array(EncodedArray):
         self._locations.update(dict.fromkeys(origins.values()))
 
 
-@contextmanager
-def open_netcdf4(
-    storage: Storage, url: str, file: StorageFile, group_path: str
-) -> Iterator[EncodedDataset]:
+def open_netcdf4(storage: Storage, url: str, file: StorageFile, group_path: str) -> EncodedDataset:
     """Opens one group of `file`, which is at `url`."""
-    handle = _Handle(file)
+    handle = Handle(file)
     try:
         with handle.use():
-            dataset = _read_group(storage, url, handle, group_path)
-        yield dataset
-    finally:
+            return _read_group(storage, url, handle, group_path)
+    except BaseException:
         handle.release()
+        raise
 
 
-def _read_group(storage: Storage, url: str, handle: _Handle, group_path: str) -> EncodedDataset:
+def _read_group(storage: Storage, url: str, handle: Handle, group_path: str) -> EncodedDataset:
     try:
         root = handle.get_root()
     except OSError as error:
@@ -369,7 +401,8 @@ def _read_group(storage: Storage, url: str, handle: _Handle, group_path: str) ->
     arrays: dict[Hashable, EncodedArray] = {}
     for name, variable in variables.items():
         shape = tuple(sizes[dimension] for dimension in variable.dims)
-        arrays[name] = _NetCdf4Array(storage, url, handle, datasets[name], variable, shape)
+        path, chunk_shape = datasets[name].name, _find_transfer_shape(datasets[name])
+        arrays[name] = NetCdf4Array(storage, url, handle, path, variable, shape, chunk_shape)
         variable.encoding["source"] = f"cep://{url}"
         if variable.encoding.get("compression") is not None:
             # xarray has `zlib` for the only filter that each of its engines can write.
@@ -378,6 +411,14 @@ def _read_group(storage: Storage, url: str, handle: _Handle, group_path: str) ->
         variable.attrs = _decode_attributes(variable.attrs)
     attributes = _decode_attributes(attributes)
     return EncodedDataset(variables, arrays, attributes, encoding, handle.release)
+
+
+def _find_transfer_shape(dataset: h5py.Dataset) -> tuple[int, ...]:
+    is_filtered = dataset.id.get_create_plist().get_nfilters() > 0
+    chunk_shape: tuple[int, ...] | None = dataset.chunks
+    if chunk_shape and (is_filtered or math.prod(chunk_shape) <= _MAX_UNDIVIDED_ELEMENT_COUNT):
+        return chunk_shape
+    return (1,) * len(dataset.shape)
 
 
 def _decode_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:

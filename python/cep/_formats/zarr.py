@@ -6,8 +6,7 @@ as the chunks of an array without shards. zarr's own reads would also transfer t
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Hashable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from collections.abc import AsyncIterator, Hashable, Iterable, Mapping, Sequence
 from typing import Any, NoReturn, TypeAlias
 
 import numpy as np
@@ -107,7 +106,7 @@ class _ZarrArray(EncodedArray):
         codecs = [codec.to_dict() for codec in self._sharding.codecs]
         return {**self._metadata.to_dict(), "chunk_grid": grid, "codecs": codecs}
 
-    def plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
+    def _plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
         grid_indexes = [
             [chunk.grid_index for chunk in split_by_chunk(selection, self.chunk_shape)]
             for selection in selections
@@ -170,8 +169,7 @@ class _ZarrArray(EncodedArray):
         return np.reshape(_build_array(metadata, chunks)[...], (len(urls), *grid_shape, 2))
 
 
-@contextmanager
-def open_zarr(storage: Storage, url: str, group_path: str) -> Iterator[EncodedDataset]:
+def open_zarr(storage: Storage, url: str, group_path: str) -> EncodedDataset:
     """Opens a group in format 2 or 3."""
     store = _StorageStore(storage, url)
     try:
@@ -193,7 +191,7 @@ def open_zarr(storage: Storage, url: str, group_path: str) -> Iterator[EncodedDa
         name: _ZarrArray(storage, url, backend.members[name or UNNAMED_VARIABLE], variable)  # type: ignore[arg-type]
         for name, variable in variables.items()
     }
-    yield EncodedDataset(variables, arrays, attributes)
+    return EncodedDataset(variables, arrays, attributes)
 
 
 def _find_sharding(array: "zarr.Array[Any]") -> ShardingCodec | None:

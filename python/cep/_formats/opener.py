@@ -1,0 +1,154 @@
+"""Recognizes the format of each file of a dataset, and opens many files together."""
+
+import itertools
+from collections import Counter
+from collections.abc import Sequence
+from functools import partial
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from cep._fork import CachedProperty
+from cep._formats import EncodedArray, EncodedDataset, netcdf3
+from cep._formats.hdf5_scan import SCAN_ERRORS, Scan, Scanner
+from cep._prefetch import PrefetchedFile, run_parsers
+from cep._storage import ClusterStorage, Read, Storage, StorageFile, execute_reads
+from cep.errors import CepError, InvalidRequestError
+
+if TYPE_CHECKING:
+    from cep._formats.netcdf4_series import SeriesOpener
+
+
+class Opener:
+    """Opens the group `group_path` of one file after the other, each with its library."""
+
+    def __init__(self, storage: Storage, group_path: str) -> None:
+        self._storage, self._group_path = storage, group_path
+        self._netcdf3 = netcdf3.NetCdf3Opener(storage)
+
+    batch_size = 1
+
+    def open_files(self, urls: Sequence[str]) -> list[EncodedDataset]:
+        """A directory is a Zarr group, and any other file NetCDF."""
+        return [
+            self._open_directory(url)
+            if self._storage.get_size(url) is None
+            else self._open_file(url, self._storage.open_file(url))
+            for url in urls
+        ]
+
+    def cache_values(self, arrays: Sequence[EncodedArray]) -> None:
+        """Loads those of `arrays` into memory for which that is faster than reading on demand."""
+
+    def _open_directory(self, url: str) -> EncodedDataset:
+        from cep._formats.zarr import open_zarr
+
+        return open_zarr(self._storage, url, self._group_path)
+
+    def _open_file(self, url: str, file: StorageFile) -> EncodedDataset:
+        if file.read(len(netcdf3.SIGNATURE)) != netcdf3.SIGNATURE:
+            from cep._formats.netcdf4 import open_netcdf4
+
+            return open_netcdf4(self._storage, url, file, self._group_path)
+        if self._group_path:
+            raise InvalidRequestError(
+                f"{url} has no group {self._group_path!r}, because it is a NetCDF-3 file"
+            )
+
+        def read_range(offset: int, length: int) -> bytes:
+            return file.fetch_range(offset, offset + length)
+
+        dataset = self._netcdf3.open_file(url, read_range, file.size)
+        # This opener reads what xarray reads for each file, which a download must record.
+        dataset.structure = None
+        return dataset
+
+
+class BatchOpener(Opener):
+    """Opens a batch of NetCDF files in a few round trips. Threads may share it."""
+
+    batch_size = 512
+
+    def __init__(self, storage: ClusterStorage, group_path: str) -> None:
+        super().__init__(storage, group_path)
+        self._cluster = storage
+        self._files: dict[str, PrefetchedFile] = {}
+        # The blocks that most files of the previous batch have needed.
+        self._predicted_blocks = {0}
+
+    @CachedProperty
+    def _netcdf4(self) -> "SeriesOpener":
+        from cep._formats.netcdf4_series import SeriesOpener
+
+        return SeriesOpener(self._storage, self._group_path)
+
+    def open_files(self, urls: Sequence[str]) -> list[EncodedDataset]:
+        # Empty reads locate all files at once, so that `get_size` needs no request.
+        execute_reads(self._storage, [Read(url, None, 0, 0) for url in urls])
+        files = {
+            url: PrefetchedFile(self._cluster, url, size)
+            for url in urls
+            if (size := self._storage.get_size(url)) is not None
+        }
+        for file in files.values():
+            file.missing_blocks |= self._predicted_blocks
+        parsers = [
+            (file, partial(self._parse_file, file, Scanner(file))) for file in files.values()
+        ]
+        results = dict(zip(files, run_parsers(self._cluster, parsers), strict=True))
+        datasets = []
+        for url in urls:
+            if url not in files:
+                dataset = self._open_directory(url)
+            elif isinstance(result := results[url], Scan):
+                dataset = self._netcdf4.open_file(files[url], result)
+            else:
+                dataset = result or self._open_file(url, files[url].open_file())
+            dataset.release_handle()
+            datasets.append(dataset)
+        self._files = files
+        self._predict_blocks(list(files.values()))
+        return datasets
+
+    def _parse_file(self, file: PrefetchedFile, scanner: Scanner) -> EncodedDataset | Scan | None:
+        """Returns None for a file that is left to `_open_file`, which also words the errors."""
+        try:
+            if file.read(0, len(netcdf3.SIGNATURE)) != netcdf3.SIGNATURE:
+                return scanner.scan_file()
+            if not self._group_path:
+                prefix = file.blocks.get(0, b"")
+                return self._netcdf3.open_file(file.url, file.read, file.size, prefix)
+        except CepError:
+            raise
+        except SCAN_ERRORS:
+            pass
+        return None
+
+    def cache_values(self, arrays: Sequence[EncodedArray]) -> None:
+        # Another thread may have opened a later batch. Its arrays then read on demand.
+        files = self._files
+        arrays = [array for array in arrays if array.url in files and 0 not in array.shape]
+        plans = run_parsers(self._cluster, [(files[a.url], a.plan_whole_read) for a in arrays])
+        reads = [read for plan in plans if plan is not None for read in plan.reads]
+        contents = [_get_cached_content(files[read.url], read) for read in reads]
+        missing = [read for read, content in zip(reads, contents, strict=True) if content is None]
+        fetched = iter(execute_reads(self._storage, missing))
+        results = (next(fetched) if content is None else content for content in contents)
+        for array, plan in zip(arrays, plans, strict=True):
+            if plan is not None:
+                values = plan.extract_values(list(itertools.islice(results, len(plan.reads))))
+                array.cached_values = np.asarray(values, array.dtype)
+        self._predict_blocks(list(files.values()))
+
+    def _predict_blocks(self, files: Sequence[PrefetchedFile]) -> None:
+        counts = Counter(index for file in files for index in file.used_blocks)
+        self._predicted_blocks = {0, *(i for i, count in counts.items() if 2 * count > len(files))}
+
+
+def _get_cached_content(file: PrefetchedFile, read: Read) -> bytes | None:
+    match read.patterns:
+        case [[offset, length]]:
+            return file.get_cached_range(offset, offset + length)
+        case [[offset, length, stride, count]] if stride == length:
+            return file.get_cached_range(offset, offset + length * count)
+    return None
