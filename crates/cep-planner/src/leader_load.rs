@@ -109,6 +109,6 @@ mod tests {
             (MAX_SEARCH_DIVISOR, MAX_OVERLOAD_FACTOR)
         );
         assert_eq!(run_ticks(32, 1.0, 40.0), (MAX_SEARCH_DIVISOR, 1.0));
-        assert_eq!(run_ticks(32, 0.1, 4.0), (1.0, 1.0));
+        assert_eq!(run_ticks(40, 0.1, 4.0), (1.0, 1.0));
     }
 }
