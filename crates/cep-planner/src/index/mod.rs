@@ -29,7 +29,7 @@ use crate::peers::PeerKey;
 
 /// The number of entries that one step creates at most, and at least.
 const STEP_ENTRY_COUNTS: [usize; 2] = [1024, 32];
-/// The limit of a request's first step, so that many new requests can all be searched soon.
+/// The limit of a request's first step while many others wait, so that all can be searched soon.
 const FIRST_STEP_ENTRY_COUNT: usize = 128;
 /// The number of entries with needed cells that all requests share, and the bounds of one request's
 /// share. Its further regions are indexed as it progresses.
@@ -156,13 +156,13 @@ impl DemandIndex {
     }
 
     /// Creates the next entries of a request.
-    pub fn run_step(&mut self, key: PeerKey, layout: &Layout) {
+    pub fn run_step(&mut self, key: PeerKey, layout: &Layout, has_backlog: bool) {
         let ([max_count, min_count], open_limit) = (STEP_ENTRY_COUNTS, self.get_open_entry_limit());
         let Some(mut unindexed) = self.requests[key].unindexed.take() else {
             return;
         };
         let max_count = match unindexed.next_region {
-            0 => FIRST_STEP_ENTRY_COUNT,
+            0 if has_backlog => FIRST_STEP_ENTRY_COUNT,
             _ => max_count,
         };
         let mut regions = unindexed.iter_regions();

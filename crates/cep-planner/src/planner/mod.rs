@@ -32,6 +32,8 @@ const STAGED_VERSION_COUNT: usize = 4;
 const FLOW_BURST_STEP_COUNT: f64 = 100.0;
 /// The longest time for which a search waits until all demand has been indexed.
 const MAX_INDEXING_DELAY_S: f64 = 0.25;
+/// The number of requests whose indexing can take that long.
+const INDEXING_BACKLOG_COUNT: usize = 128;
 /// The number of a receiver's first lost segments for which it waits at detached nodes.
 const MAX_SCANNED_SEGMENT_COUNT: usize = 1024;
 
@@ -111,7 +113,8 @@ impl Planner {
             let indexed = self.index_queue.pop_front();
             if let Some(key) = indexed.filter(|&key| self.state.peers.contains(key)) {
                 let layout = &self.state.versions[&self.state.index[key].version].layout;
-                self.state.index.run_step(key, layout);
+                let has_backlog = self.index_queue.len() >= INDEXING_BACKLOG_COUNT;
+                self.state.index.run_step(key, layout, has_backlog);
                 self.queue_receiver(key);
             }
             // Idle workers repeat their snapshots, so an overloaded leader never ends its indexing.
@@ -211,7 +214,7 @@ impl Planner {
         let state = &mut self.state;
         if Budget::compute(state, key).is_small {
             let layout = &state.versions[&state.index[key].version].layout;
-            state.index.run_step(key, layout);
+            state.index.run_step(key, layout, false);
             self.dispatcher.queue_small_request(state.now, key);
         }
     }
