@@ -1,19 +1,33 @@
 //! Advice to the kernel and the allocator about the pages of large buffers.
 
+use std::io;
 use std::ops::Range;
 
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// From `linux/mman.h`; `libc` defines it only for glibc.
+pub(crate) const MADV_COLLAPSE: libc::c_int = 25;
 
 /// Backs the whole huge pages within `addresses` with such pages from their first use, if the kernel
 /// allows that. Faults in small pages take longer than receiving their bytes.
-#[expect(unsafe_code, reason = "no safe binding has madvise")]
 pub fn advise_huge_pages<T>(addresses: Range<*const T>) {
+    let _ = advise_whole_pages(addresses, libc::MADV_HUGEPAGE);
+}
+
+/// Moves the content of the whole huge pages within `addresses` into such pages. It blocks. For a file
+/// on a disk, that needs a recent kernel, and offsets that are aligned like the addresses.
+pub fn collapse_pages<T>(addresses: Range<*const T>) -> io::Result<()> {
+    advise_whole_pages(addresses, MADV_COLLAPSE)
+}
+
+#[expect(unsafe_code, reason = "no safe binding has madvise")]
+fn advise_whole_pages<T>(addresses: Range<*const T>, advice: libc::c_int) -> io::Result<()> {
     let start = (addresses.start).map_addr(|address| address.next_multiple_of(HUGE_PAGE_BYTES));
     let page_count = addresses.end.addr().saturating_sub(start.addr()) / HUGE_PAGE_BYTES;
-    if page_count > 0 {
-        let (start, length) = (start.cast_mut().cast(), page_count * HUGE_PAGE_BYTES);
-        // SAFETY: the advice changes no content, and fails for addresses that are not mapped.
-        unsafe { libc::madvise(start, length, libc::MADV_HUGEPAGE) };
+    let (start, length) = (start.cast_mut().cast(), page_count * HUGE_PAGE_BYTES);
+    // SAFETY: neither advice changes any content, and both fail for addresses that are not mapped.
+    match length == 0 || unsafe { libc::madvise(start, length, advice) } == 0 {
+        true => Ok(()),
+        false => Err(io::Error::last_os_error()),
     }
 }
 

@@ -3,6 +3,7 @@
 //! The command is a library so that the Python package can ship it too. See [`run`].
 
 mod arguments;
+mod code_pages;
 mod commands;
 mod exit;
 mod launcher;

@@ -14,6 +14,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::code_pages::schedule_collapse;
 use crate::exit::build_invalid_error;
 use crate::standard_streams::StandardStream;
 use crate::terminal::print_diagnostic;
@@ -128,6 +129,7 @@ pub fn run_transfer_client<T, F: Future<Output = Result<T>>>(
     let runtime = runtime.context("cannot create the runtime")?;
     let executor = Executor::start();
     let supervised = executor.as_ref().ok().copied();
+    supervised.inspect(|executor| schedule_collapse(executor.handle()));
     let client = create_client(executor.map(|executor| executor.handle().clone()));
     let result = match supervised {
         Some(executor) => executor.supervise(&runtime, survive_file_size_limit(client)),
@@ -186,6 +188,7 @@ fn run_server(
     let runtime = cep_transport::build_parallel_runtime(&mut builder, worker_count);
     run_to_completion(runtime, async {
         let mut termination = Termination::listen()?;
+        schedule_collapse(&Handle::current());
         tokio::select! {
             result = server => result,
             signal = termination.wait() => {

@@ -13,7 +13,7 @@ use std::sync::Once;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use crate::pages::HUGE_PAGE_BYTES;
+use crate::pages::{HUGE_PAGE_BYTES, MADV_COLLAPSE};
 
 /// The unit of allocation. Each one waits for every busy core once, whatever its size.
 const REGION_BYTES: usize = 4 * HUGE_PAGE_BYTES;
@@ -23,8 +23,6 @@ const SLOW_ALLOCATION: Duration = Duration::from_millis(10);
 const MAX_SLOW_COUNT: u32 = 3;
 /// While huge pages are avoided, one region in this many still tries to get one.
 const RETRY_INTERVAL: usize = 16;
-/// From `linux/mman.h`; `libc` defines it only for glibc.
-const MADV_COLLAPSE: libc::c_int = 25;
 
 pub(super) struct HugePages {
     /// One entry per whole region of the file.
