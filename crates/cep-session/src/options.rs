@@ -34,6 +34,10 @@ pub struct PeerOptions {
     pub job: JobName,
     /// Whether a client uses the agent of its host.
     pub agent: AgentMode,
+    /// Whether the durable bytes of a download leave the page cache. Later writes then reuse that memory,
+    /// which saves its reclaim, or its first touch in a virtual machine. It is off by default, because
+    /// relays and the program that reads the output would use the disk. See `journal/output-writes.md`.
+    pub is_output_uncached: bool,
     /// How long a worker waits for its sources.
     pub wait_limits: WaitLimits,
 }
@@ -81,10 +85,7 @@ impl PeerSettings {
             listen: setting("listen", &self.listen).resolve_address()?,
             advertise: setting("advertise", &self.advertise).resolve_address()?,
             requires_port: false,
-            no_relay: self.no_relay.unwrap_or_else(|| {
-                let text = Setting::read("no_relay", None).text.to_ascii_lowercase();
-                !["", "0", "f", "false", "n", "no", "off"].contains(&text.as_str())
-            }),
+            no_relay: (self.no_relay).unwrap_or_else(|| setting("no_relay", &None).is_enabled()),
             upload_limit: setting("upload_limit", &self.upload_limit).parse(parse_rate)?,
             download_limit: setting("download_limit", &self.download_limit).parse(parse_rate)?,
             location: setting("location", &self.location)
@@ -97,6 +98,7 @@ impl PeerSettings {
             agent: setting("agent", &None)
                 .parse(str::parse)?
                 .unwrap_or_default(),
+            is_output_uncached: setting("uncached", &None).is_enabled(),
             wait_limits: WaitLimits::default(),
         };
         options.check_address_families()?;
@@ -161,6 +163,11 @@ impl Setting {
         let text = std::env::var_os(&source).unwrap_or_default();
         let text = text.to_string_lossy().into_owned();
         Self { source, text }
+    }
+
+    fn is_enabled(&self) -> bool {
+        let text = self.text.to_ascii_lowercase();
+        !["", "0", "f", "false", "n", "no", "off"].contains(&text.as_str())
     }
 
     fn parse<T, E: Display>(&self, parse: fn(&str) -> Result<T, E>) -> Result<Option<T>, Error> {

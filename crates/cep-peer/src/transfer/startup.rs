@@ -284,7 +284,9 @@ async fn open_store(
         previous,
         acknowledged,
     } = wait.wait_for_disk(acquire).await??;
-    let lock = lock.with_index(*has_index);
+    let lock = lock
+        .with_index(*has_index)
+        .with_uncached_payload(request.peer.is_output_uncached);
     let limit = previous
         .as_ref()
         .map(|_| RERUN_TIMEOUT)

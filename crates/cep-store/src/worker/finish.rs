@@ -8,6 +8,7 @@ use super::error::StoreError;
 use super::existing_output::Comparison;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata, remove_path};
+use super::write_hints::PageScope;
 use crate::files::{get_parent_directory, sync_directory, sync_file, write_file};
 use crate::io_error::IoContext;
 
@@ -45,6 +46,9 @@ impl WorkerStore {
         {
             self.sync_files(output, &mut durability)?;
             durability.generation = generation;
+            if output.is_uncached {
+                self.payload.release_pages(PageScope::NewlySynced);
+            }
         }
         Ok(held_bytes)
     }
@@ -75,6 +79,9 @@ impl WorkerStore {
                 }
                 Ok(())
             })?;
+            if output.is_uncached {
+                self.payload.release_pages(PageScope::All);
+            }
             output.install_output(&output.paths.payload, None)?;
             self.complete_output(output)?;
         }

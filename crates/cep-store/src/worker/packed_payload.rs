@@ -14,7 +14,7 @@ use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
 use super::write_hints::{prepare_file, write_and_start_writeback};
 use super::write_monitor::{MIN_MONITORED_BYTES, OwnAccess, WriteMonitor};
-use crate::files::{evict_cached_pages, sync_file};
+use crate::files::{evict_cached_pages, evict_clean_pages, sync_file};
 use crate::filesystem::has_other_writer;
 use crate::io_error::IoContext;
 
@@ -78,6 +78,10 @@ impl PackedPayload {
 
     pub fn evict_cached_pages(&self, report_failure: impl Fn()) -> Result<(), StoreError> {
         Ok(evict_cached_pages(&self.file, report_failure).context("fsync", &self.path)?)
+    }
+
+    pub fn release_pages(&self) {
+        let _ = evict_clean_pages(&self.file);
     }
 
     /// Returns the length on the disk, or `None` unless this is a regular file.

@@ -14,6 +14,7 @@ use super::packed_payload::{PackedPayload, PartialPayload};
 use super::state::{OutputForm, StatePaths, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
 use super::window::WindowPayload;
+use super::write_hints::PageScope;
 use crate::io_error::IoContext;
 
 /// The requested bytes, addressed by packed offset. Open descriptors survive the final rename.
@@ -139,6 +140,15 @@ impl Payload {
             Self::Memory(_) | Self::Window(_) | Self::Partial(_) => Ok(()),
             Self::Packed(packed) => packed.evict_cached_pages(|| paths.mark_damaged()),
             Self::Tree(tree) => tree.evict_cached_pages(files, || paths.mark_damaged()),
+        }
+    }
+
+    /// Advises the kernel to free the cached pages that are on the disk.
+    pub fn release_pages(&self, scope: PageScope) {
+        match self {
+            Self::Memory(_) | Self::Window(_) | Self::Partial(_) => {}
+            Self::Packed(packed) => packed.release_pages(),
+            Self::Tree(tree) => tree.release_pages(scope),
         }
     }
 

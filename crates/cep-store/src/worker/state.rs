@@ -202,6 +202,7 @@ pub struct OutputLock {
     /// Whether the complete output gets an index.
     pub(super) has_index: bool,
     pub(super) uses_write_monitor: bool,
+    pub(super) is_uncached: bool,
     pub(super) stored_request: Option<StoredRequest>,
     /// `None` until this run changes the payload.
     pub(super) token: Option<WriterToken>,
@@ -254,6 +255,7 @@ impl OutputLock {
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
             has_index: false,
             uses_write_monitor: false,
+            is_uncached: false,
             stored_request: None,
             token: None,
             has_displaced_writer: false,
@@ -282,6 +284,12 @@ impl OutputLock {
     /// is right only if no code of this process but the store writes to the payload.
     pub fn with_write_monitor(mut self, uses_write_monitor: bool) -> Self {
         self.uses_write_monitor = uses_write_monitor;
+        self
+    }
+
+    /// Sets whether durable bytes leave the page cache, so that later writes reuse their memory.
+    pub fn with_uncached_payload(mut self, is_uncached: bool) -> Self {
+        self.is_uncached = is_uncached;
         self
     }
 

@@ -24,7 +24,7 @@ use rustix::io::Errno;
 use self::monitoring::TreeMonitor;
 use super::error::StoreError;
 use super::state::{is_file_at, remove_path};
-use super::write_hints::write_and_start_writeback;
+use super::write_hints::{PageScope, write_and_start_writeback};
 use crate::files::{
     close_file, evict_cached_pages, evict_clean_pages, ignore_not_found, sync_filesystem,
 };
@@ -42,6 +42,8 @@ pub(super) struct TreePayload {
     /// The bytes of each name before its path relative to the root.
     prefix_length: usize,
     unsynced_files: Mutex<BTreeSet<FileId>>,
+    /// Those of the last `sync`.
+    synced_files: Mutex<BTreeSet<FileId>>,
     /// The first failed `close`, which may concern any earlier write to its file. The lock is shared
     /// during each `close`, so that `sync` can wait for one that has taken the error from its fsync.
     close_failure: RwLock<OnceLock<(PathBuf, Errno)>>,
@@ -69,6 +71,7 @@ impl TreePayload {
             layout,
             prefix_length,
             unsynced_files: Mutex::default(),
+            synced_files: Mutex::default(),
             close_failure: RwLock::default(),
             monitor: None,
         }
@@ -209,6 +212,7 @@ impl TreePayload {
     pub fn sync(&self) -> Result<(), StoreError> {
         let files = std::mem::take(&mut *self.unsynced_files.lock());
         self.sync_files(&files)?;
+        *self.synced_files.lock() = files;
         match self.close_failure.write().get() {
             Some((path, errno)) => Ok(Err(*errno).context("write", path)?),
             None => Ok(()),
@@ -251,6 +255,16 @@ impl TreePayload {
             ignore_not_found(self.use_file(name, evict)).context("fsync", &self.path.join(name))?;
             Ok(())
         })
+    }
+
+    pub fn release_pages(&self, scope: PageScope) {
+        let mut files = std::mem::take(&mut *self.synced_files.lock());
+        if let PageScope::All = scope {
+            files.extend(self.layout.files().iter().map(|file| file.id));
+        }
+        for file in files {
+            let _ = self.use_file(self.find_relative_path(file), evict_clean_pages);
+        }
     }
 
     /// Returns an empty tree of the same files in the directory `path`.

@@ -18,6 +18,14 @@ const MIN_WRITEBACK_BYTES: usize = 256 << 10;
 /// Fewer pages are faulted in about as fast as one system call allocates them.
 const MIN_POPULATED_BYTES: usize = 16 << 10;
 
+/// The files of a payload whose clean pages are to leave the page cache.
+#[derive(Clone, Copy)]
+pub(super) enum PageScope {
+    /// At least those of the last sync.
+    NewlySynced,
+    All,
+}
+
 /// Prepares `file` for `length` bytes: reserves its blocks on a disk, or returns the allocator of
 /// its pages on tmpfs.
 pub(super) fn prepare_file(file: &File, length: u64) -> Option<HugePages> {

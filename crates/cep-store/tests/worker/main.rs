@@ -7,5 +7,6 @@ mod fixture;
 mod last_copy;
 mod local_locks;
 mod outputs;
+mod page_cache;
 mod relay;
 mod resume;

@@ -69,6 +69,10 @@ pub struct Arguments {
     /// Accept no inbound connection, and relay nothing [env: CEP_NO_RELAY]
     #[arg(long)]
     no_relay: bool,
+    /// Drop the output from the page cache as it becomes durable, as for one that exceeds the memory
+    /// [env: CEP_UNCACHED]
+    #[arg(long)]
+    uncached: bool,
 }
 
 #[derive(clap::Args)]
@@ -176,6 +180,7 @@ impl Arguments {
     pub fn resolve_peer_options(&self) -> Result<PeerOptions> {
         let mut options = self.peer.resolve_job_options(self.batch.job.clone())?;
         options.no_relay |= self.no_relay;
+        options.is_output_uncached |= self.uncached;
         options.wait_limits = WaitLimits {
             stall_timeout: self.batch.stall_timeout,
             wait_for_holders: self.batch.wait_for_holders,
