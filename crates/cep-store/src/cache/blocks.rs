@@ -151,6 +151,13 @@ impl TreeSource for BlockList<'_> {
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> Result<(), Infallible> {
+        // The runs of one block are in order, so `output` need not be zeroed first.
+        if let [block] = self.blocks
+            && offsets.subtract(&block.offsets).is_empty()
+        {
+            block.visit_runs(offsets, |_, bytes| output.extend_from_slice(bytes));
+            return Ok(());
+        }
         let (runs, bounds) = (offsets.ranges(), offsets.bounds().unwrap_or_default());
         let mut end = output.len();
         let positions = Vec::from_iter(runs.iter().map(|run| {

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use cep_layout::{RangeSet, intersect_ranges};
+use rustix::io::Errno;
 
 use super::error::StoreError;
 use super::fingerprint::Fingerprint;
@@ -74,6 +75,29 @@ impl PackedPayload {
 
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
+    }
+
+    /// Appends the bytes at `offsets` to `output`. Zeroing it first would add half to the cost.
+    #[expect(
+        unsafe_code,
+        reason = "no safe call reads into a part of the spare capacity"
+    )]
+    pub fn append_bytes(&self, mut offsets: Range<u64>, output: &mut Vec<u8>) -> io::Result<()> {
+        while !offsets.is_empty() {
+            let length = (offsets.end - offsets.start) as usize;
+            output.reserve(length);
+            let buffer = &mut output.spare_capacity_mut()[..length];
+            let byte_count = match rustix::io::pread(&self.file, buffer, offsets.start) {
+                Ok(([], _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok((bytes, _)) => bytes.len(),
+                Err(Errno::INTR) => 0,
+                Err(error) => return Err(error.into()),
+            };
+            // SAFETY: the kernel has initialized that many bytes of the spare capacity.
+            unsafe { output.set_len(output.len() + byte_count) };
+            offsets.start += byte_count as u64;
+        }
+        Ok(())
     }
 
     pub fn evict_cached_pages(&self, report_failure: impl Fn()) -> Result<(), StoreError> {

@@ -171,9 +171,15 @@ impl TreeSource for View<'_> {
     }
 
     fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {
+        let pack = self.layout.create_packer(self.segment.file);
+        if let ([run], Payload::Packed(packed)) = (offsets.ranges(), self.payload)
+            && let packed_offsets = (pack(run.start)..pack(run.end))
+            && count_offsets(&packed_offsets) == count_offsets(run)
+        {
+            return packed.append_bytes(packed_offsets, output);
+        }
         let start = output.len();
         output.resize(start + offsets.count() as usize, 0);
-        let pack = self.layout.create_packer(self.segment.file);
         let reads = Vec::from_iter(offsets.iter().map(|offsets| RunRead {
             packed_offsets: pack(offsets.start)..pack(offsets.end),
             offsets,
