@@ -11,9 +11,20 @@ use cep_messages::pull::{MAX_PULL_BLOCK_COUNT, MAX_PULL_LEAF_COUNT};
 
 use super::coverage::{ClaimedBlock, Coverage};
 use super::positions::{PositionSet, clip};
+use super::window::{MAX_PULL_BYTES, MIN_PULL_BYTES};
 
 /// Orders the active assignments of a worker. The sequence number is local.
 pub(super) type AssignmentKey = (u8, u64);
+
+/// How long the few leaves for a fallback wait for more. The children of a relay wait for them too.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(100);
+
+/// The leaves that the previous source has passed to a fallback since that one's last pull.
+#[derive(Clone, Copy)]
+struct FallbackBatch {
+    started_at: Duration,
+    byte_count: u64,
+}
 
 /// One source of an assignment, and the positions that have yet to be requested from it.
 pub(super) struct AssignedSource {
@@ -26,6 +37,7 @@ pub(super) struct AssignedSource {
     pub round_trip: Duration,
     /// The number of consecutive responses without data.
     pub empty_response_count: u32,
+    batch: Option<FallbackBatch>,
     shortfalls: BTreeMap<ShortfallCause, PositionSet>,
 }
 
@@ -39,6 +51,7 @@ impl AssignedSource {
             received_bytes: 0,
             round_trip: Duration::ZERO,
             empty_response_count: 0,
+            batch: None,
             shortfalls: BTreeMap::new(),
         }
     }
@@ -50,6 +63,14 @@ impl AssignedSource {
 
     pub fn add_failure(&mut self, positions: &RangeSet) {
         self.add_shortfall(ShortfallCause::Failed, positions);
+    }
+
+    /// Returns whether it is a fallback whose pull of up to `pull_bytes` may wait for more leaves. A relay
+    /// with a similar selection lacks a few leaves of each response, and each pull has a fixed cost.
+    pub fn may_await_batch(&self, now: Duration, pull_bytes: u64) -> bool {
+        self.batch.is_some_and(|batch| {
+            now < batch.started_at + MAX_BATCH_DELAY && batch.byte_count < pull_bytes / 2
+        })
     }
 
     /// Removes and returns the pending positions within `range`.
@@ -132,6 +153,10 @@ impl ActiveAssignment {
         pull_bytes: u64,
     ) -> Vec<ClaimedBlock> {
         let assigned = &mut self.sources[source_index];
+        // A slightly larger pull saves the small one that would follow it.
+        let is_last = (MIN_PULL_BYTES..MAX_PULL_BYTES).contains(&pull_bytes)
+            && coverage.has_at_most(&assigned.pending, pull_bytes * 3 / 2);
+        let pull_bytes = pull_bytes << u32::from(is_last);
         // Pulls grow while a source serves nothing, which finds the end of a large hole quickly.
         let shift = (pull_bytes / LEAF_BYTES).ilog2() + assigned.empty_response_count;
         let leaf_budget = 1 << shift.min(MAX_PULL_LEAF_COUNT.ilog2());
@@ -143,6 +168,7 @@ impl ActiveAssignment {
         let blocks = coverage.claim(&mut assigned.pending, leaf_budget, MAX_PULL_BLOCK_COUNT);
         assigned.pending.extend(deferred.iter());
         assigned.pending.extend(postponed.iter());
+        assigned.batch.take_if(|_| assigned.pending.is_empty());
         blocks
     }
 
@@ -171,11 +197,22 @@ impl ActiveAssignment {
     }
 
     /// Records that the source of `source_index` will never have `positions`, and passes them to
-    /// the next fallback.
-    pub fn mark_exhausted(&mut self, source_index: usize, positions: &RangeSet) {
+    /// the next fallback. Their leaves have about `byte_count` bytes.
+    pub fn mark_exhausted(
+        &mut self,
+        now: Duration,
+        source_index: usize,
+        positions: &RangeSet,
+        byte_count: u64,
+    ) {
         self.sources[source_index].add_shortfall(ShortfallCause::Exhausted, positions);
         if let Some(fallback) = self.sources.get_mut(source_index + 1) {
             fallback.pending.extend(positions.iter());
+            let batch = fallback.batch.get_or_insert(FallbackBatch {
+                started_at: now,
+                byte_count: 0,
+            });
+            batch.byte_count += byte_count;
         }
     }
 

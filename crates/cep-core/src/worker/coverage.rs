@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use cep_layout::{RangeSet, RequestLayout, SegmentId};
+use cep_layout::{LEAF_BYTES, RangeSet, RequestLayout, SegmentId};
 
 use super::positions::{PositionSet, Positions, SegmentPositions, clip};
 
@@ -91,6 +91,18 @@ impl Coverage {
     /// Returns the first missing range from `start` on.
     pub fn find_missing(&self, start: u64) -> Option<Range<u64>> {
         clip(&self.missing, start..u64::MAX).next()
+    }
+
+    /// Returns whether `positions` have at most about `limit_bytes` of selected bytes.
+    pub fn has_at_most(&self, positions: &PositionSet, limit_bytes: u64) -> bool {
+        let (layout, mut byte_count) = (self.positions.layout(), 0);
+        let mut parts = (positions.iter()).flat_map(|range| self.positions.split(range.clone()));
+        parts.all(|(segment, range)| {
+            let leaves = segment.to_leaves(&range);
+            let offsets = leaves.start * LEAF_BYTES..leaves.end.saturating_mul(LEAF_BYTES);
+            byte_count += LEAF_BYTES.max(layout.count_selected_bytes(segment.record.id, offsets));
+            byte_count <= limit_bytes
+        })
     }
 
     /// Returns whether some of `positions` are not deferred.

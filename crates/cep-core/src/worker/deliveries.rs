@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_layout::RangeSet;
+use cep_layout::{LEAF_BYTES, RangeSet};
 use cep_messages::dispatch::ShortfallCause;
 use cep_messages::pull::{Absence, BlockOutcome};
 
@@ -100,18 +100,20 @@ impl Worker {
             self.progress_at = now;
         }
         if let Some(absence) = absence {
-            self.apply_absence(pull, block, served, absence);
+            self.apply_absence(now, pull, block, served, absence);
         }
     }
 
     /// Records why the source has not served all of `block`, and passes the rest to the next fallback.
     fn apply_absence(
         &mut self,
+        now: Duration,
         pull: &OutstandingPull,
         block: &ClaimedBlock,
         served: &RangeSet,
         absence: Absence,
     ) {
+        let unserved_bytes = block.leaves.count().saturating_sub(served.count()) * LEAF_BYTES;
         let served = self.coverage.positions.absorb_gaps(block.segment, served);
         let mut unserved = self
             .coverage
@@ -141,7 +143,7 @@ impl Worker {
         if let Some(segment) = absent_segment {
             unserved = unserved.union(&assigned.take_pending(segment));
         }
-        assignment.mark_exhausted(pull.source_index, &unserved);
+        assignment.mark_exhausted(now, pull.source_index, &unserved, unserved_bytes);
     }
 
     /// Removes pull `id` from every record.

@@ -126,7 +126,12 @@ impl Worker {
         let assigned = &self.assignments.get(&key)?.sources[source_index];
         let (address, node) = (assigned.address, assigned.node);
         let limits = node.map_or(limits.adapt_to_relay(), |_| limits);
+        let has_earlier_pull = || {
+            let mut pulls = self.pulls.values();
+            pulls.any(|pull| pull.assignment == key && pull.source_index < source_index)
+        };
         if assigned.pending.is_empty()
+            || assigned.may_await_batch(now, limits.pull_bytes) && has_earlier_pull()
             || self.throttled.is_queued(address)
             || self.has_late_pull(address, node.is_some())
             || !self.has_source_window(now, key, address, limits)

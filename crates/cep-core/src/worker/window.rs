@@ -37,11 +37,14 @@ const MAX_WINDOW_BYTES: u64 = 1 << 30;
 /// The limit of the outstanding pulls of a source whose path holds few bytes.
 const BASE_SOURCE_PULL_COUNT: usize = 32;
 /// The bounds of the data in one pull.
-const MIN_PULL_BYTES: u64 = GROUP_BYTES;
-const MAX_PULL_BYTES: u64 = 1 << 20;
+pub(super) const MIN_PULL_BYTES: u64 = GROUP_BYTES;
+pub(super) const MAX_PULL_BYTES: u64 = 1 << 20;
 /// The receiver's window is divided into at least this many pulls. The CPU time of a transfer is
 /// proportional to the number of its pulls, and the delay of a relay hop to their size.
 const PULLS_PER_WINDOW: u64 = 5;
+/// A pull has the bytes of this time at the sustained rate, if that at most doubles it. Sizes are powers
+/// of two, so each short dip of the window would otherwise halve them.
+const SUSTAINED_PULL_DURATION: Duration = Duration::from_millis(10);
 /// Pulls are twice as large while timers are this late on average. The process then waits for a
 /// core, and CPU time limits it more than the schedule does. See `journal/worker-cpu.md`.
 const BUSY_TIMER_DELAY: Duration = Duration::from_millis(3);
@@ -55,6 +58,10 @@ const MAX_STARVED_PULL_BYTES: u64 = 256 << 10;
 /// sooner than this age. Its source is then slow or stalled, and others should get the link.
 const OVERDUE_ROUND_TRIPS: u32 = 5;
 const MIN_OVERDUE_AGE: Duration = Duration::from_millis(600);
+/// A window of at least this size halves at most once in this many round trips. On a long path, a wait
+/// for the next assignment or for a handshake would otherwise repeat the whole slow start.
+const MIN_RETAINED_BYTES: u64 = 1 << 20;
+const RETENTION_ROUND_TRIPS: u32 = 4;
 /// The least time and bytes of one sample of the sustained rate. On a slow link, a burst of a few
 /// frames would dominate a smaller sample.
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -104,6 +111,10 @@ impl PullLimits {
         let share = QUEUE_TARGET.div_duration_f64(QUEUE_TARGET + get_queue_extension(bytes_per_s));
         let mut pull_bytes =
             min_pull_bytes.max((recent_bytes as f64 * share) as u64 / PULLS_PER_WINDOW);
+        if !is_slow {
+            let sustained_bytes = bytes_per_s as f64 * SUSTAINED_PULL_DURATION.as_secs_f64();
+            pull_bytes = (sustained_bytes as u64).clamp(pull_bytes, 2 * pull_bytes);
+        }
         if timer_delay > BUSY_TIMER_DELAY && !is_slow {
             pull_bytes *= 2;
         }
@@ -144,6 +155,8 @@ impl PullLimits {
 pub struct DeliveryWindow {
     deliveries: VecDeque<(Duration, u64)>,
     delivered_bytes: u64,
+    /// The last peak of `delivered_bytes`, and its time.
+    peak: (u64, Duration),
     min_round_trip: Option<Duration>,
     mean_round_trip: Option<Duration>,
 }
@@ -185,7 +198,19 @@ impl DeliveryWindow {
         {
             self.delivered_bytes -= byte_count;
         }
-        self.delivered_bytes
+        let retained_bytes = self.get_retained_bytes(now);
+        if self.delivered_bytes >= retained_bytes {
+            self.peak = (self.delivered_bytes, now);
+        }
+        self.delivered_bytes.max(retained_bytes)
+    }
+
+    fn get_retained_bytes(&self, now: Duration) -> u64 {
+        let (peak_bytes, peak_at) = self.peak;
+        let half_life = self.min_round_trip.unwrap_or_default() * RETENTION_ROUND_TRIPS;
+        let shift = (now.saturating_sub(peak_at).as_nanos()).checked_div(half_life.as_nanos());
+        let retained = shift.and_then(|shift| peak_bytes.checked_shr(shift.try_into().ok()?));
+        (retained.filter(|&byte_count| byte_count >= MIN_RETAINED_BYTES)).unwrap_or(0)
     }
 
     /// Returns the product of the recent rate and the shortest round trip.
@@ -247,6 +272,16 @@ mod tests {
     }
 
     #[test]
+    fn sustained_rate_at_most_doubles_the_pulls_of_a_small_window() {
+        let get_pull_kib = |recent_bytes, bytes_per_s| {
+            PullLimits::new(recent_bytes, bytes_per_s, Duration::ZERO).pull_bytes >> 10
+        };
+        assert_eq!(get_pull_kib(100_000, 2_000_000), 16);
+        assert_eq!(get_pull_kib(100_000, 4_000_000), 32);
+        assert_eq!(get_pull_kib(0, 1_000_000_000), 32);
+    }
+
+    #[test]
     fn starved_process_pulls_the_bytes_of_one_second_from_a_relay() {
         let get_sizes = |recent_bytes, bytes_per_s| {
             let limits = PullLimits::new(recent_bytes, bytes_per_s, STARVED_TIMER_DELAY);
@@ -255,7 +290,7 @@ mod tests {
         };
         assert_eq!(get_sizes(0, 1_000), [8, 8, 32]);
         assert_eq!(get_sizes(0, 64 << 10), [8, 64, 128]);
-        assert_eq!(get_sizes(0, 4_000_000), [32, 256, 512]);
+        assert_eq!(get_sizes(0, 4_000_000), [64, 256, 512]);
         assert_eq!(get_sizes(10 << 20, 16_000_000)[1], 1024);
     }
 
@@ -287,6 +322,23 @@ mod tests {
         };
         assert_eq!(get_limits(Duration::from_micros(200)), (64, 32));
         assert_eq!(get_limits(Duration::from_millis(80)), (304, 272));
+    }
+
+    #[test]
+    fn only_a_large_window_on_a_long_path_outlasts_a_gap() {
+        let get_bytes = |byte_count, round_trip_ms, gap_ms| {
+            let mut window = DeliveryWindow::default();
+            let round_trip = Duration::from_millis(round_trip_ms);
+            window.record_delivery(Duration::ZERO, byte_count, round_trip);
+            assert_eq!(window.get_bytes(Duration::ZERO, Duration::ZERO), byte_count);
+            window.get_bytes(Duration::from_millis(gap_ms), Duration::ZERO)
+        };
+        assert_eq!(get_bytes(8 << 20, 80, 300), 8 << 20);
+        assert_eq!(get_bytes(8 << 20, 80, 700), 2 << 20);
+        assert_eq!(get_bytes(8 << 20, 80, 60_000), 0);
+        assert_eq!(get_bytes(8 << 20, 1, 50), 0);
+        assert_eq!(get_bytes(8 << 20, 0, 50), 0);
+        assert_eq!(get_bytes(500_000, 80, 300), 0);
     }
 
     #[test]

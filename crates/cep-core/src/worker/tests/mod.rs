@@ -51,6 +51,56 @@ fn fallback_completes_what_a_partial_relay_lacks() {
     assert_eq!(scenario.list_shortfall_causes(), []);
 }
 
+/// Returns the number of pulls that `source` has got.
+fn count_pulls(scenario: &Scenario, source: u16) -> usize {
+    let address = get_source(source).address;
+    scenario.count_actions(|action| matches!(action, Action::Pull(pull) if pull.address == address))
+}
+
+/// Serves all but the first leaf of `block`.
+fn serve_without_edge(block: &ClaimedBlock) -> Option<BlockOutcome> {
+    let served = block
+        .leaves
+        .clip(block.leaves.bounds()?.start + 1..u64::MAX);
+    let reason = Absence::NotHeld;
+    Some(BlockOutcome::Partial { served, reason })
+}
+
+#[test]
+fn fallback_gets_the_edges_of_several_responses_in_one_pull() {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, ALL_CELLS, &[2, 3]);
+    scenario.run(Duration::from_secs(2), &|source, block| match source {
+        2 => serve_without_edge(block),
+        _ => serve_all(source, block),
+    });
+    scenario.assert_complete();
+    assert!(count_pulls(&scenario, 3) * 3 <= count_pulls(&scenario, 2));
+}
+
+#[test]
+fn edges_wait_only_briefly_for_a_pull_that_is_not_answered() {
+    let mut scenario = Scenario::new();
+    scenario.assign(1, ALL_CELLS, &[2, 3]);
+    scenario.run(Duration::from_secs(1), &|source, block| match source {
+        2 if block.leaves.overlaps(&(0..10)) => serve_without_edge(block),
+        2 => None,
+        _ => serve_all(source, block),
+    });
+    assert_eq!(count_pulls(&scenario, 3), 1);
+}
+
+#[test]
+fn last_pull_of_an_assignment_includes_a_short_rest() {
+    let mut scenario = Scenario::new();
+    // A delivery above the base window ends the small pulls of a slow link.
+    (scenario.worker.window).record_delivery(Duration::ZERO, 50_000, Duration::from_secs(1));
+    // These cells have 19,500 selected bytes, and a pull has 16,384.
+    scenario.assign(1, 0..11, &[2]);
+    scenario.run(Duration::from_secs(1), &serve_all);
+    assert_eq!(count_pulls(&scenario, 2), 1);
+}
+
 #[test]
 fn slow_source_is_reported_and_its_leaves_can_be_reassigned() {
     let mut scenario = Scenario::new();
