@@ -22,9 +22,9 @@ pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const SHARED_CONNECTION_BYTES: u64 = 1 << 20;
 const FAST_CONNECTION_BYTES: u64 = 4 << 20;
 /// A long path gets a connection for each this many bytes that it holds. With Linux's default send
-/// buffer of 4 MiB, a connection can have twelve times as many in flight, so their number grows by that
-/// factor with each round of handshakes while they limit the rate.
-const PATH_BYTES_PER_CONNECTION: u64 = 256 << 10;
+/// buffer of 4 MiB, a connection can have three times as many in flight, so their number triples with
+/// each round of handshakes while they limit the rate.
+const PATH_BYTES_PER_CONNECTION: u64 = 1 << 20;
 /// The time that a fast reader's window covers beyond the round trip.
 const WINDOW_QUEUE_DURATION: Duration = Duration::from_millis(200);
 /// The limit of the connections to a source that carry pulls at the same time.
