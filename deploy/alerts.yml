@@ -27,6 +27,16 @@ groups:
         for: 1m
         annotations:
           summary: "Part of {{ $labels.version }} has no live holder."
+      - alert: CepBelowTarget
+        expr: cep_below_target_bytes > 0
+        for: 1h
+        annotations:
+          summary: "Part of {{ $labels.version }} has fewer copies than its target, and repair has not restored them."
+      - alert: CepRepairSuspended
+        expr: cep_repair_suspended_nodes > 0
+        for: 10m
+        annotations:
+          summary: Too many nodes have failed together for automatic repair. Start them, or run `cep forget-node`.
       - alert: CepVolatileBytes
         expr: cep_volatile_bytes > 0
         for: 1m

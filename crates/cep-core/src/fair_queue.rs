@@ -137,6 +137,7 @@ impl<K: Ord, V> FairQueue<K, V> {
 
     /// Records that an entry of `share` has used `cost` of the resource, in any constant unit.
     pub fn charge(&mut self, share: Share, cost: u64) {
+        let cost = cost.saturating_mul(share.owner.get_cost_factor());
         if let Some(jobs) = self.0.charge_flow(share.owner, cost, share.owner.weight)
             && let Some(parts) = jobs.charge_flow(share.job, cost, DEFAULT_WEIGHT)
         {

@@ -8,6 +8,7 @@ pub mod leader;
 pub mod monitor;
 pub mod nodes;
 pub mod recovery;
+pub mod repair;
 pub mod replication;
 pub mod requests;
 mod running_clock;

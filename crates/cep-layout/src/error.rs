@@ -29,6 +29,10 @@ pub enum LayoutError {
     )]
     InvalidVersionName(String),
     #[error(
+        "invalid dataset name {0:?}: expected the NAME of NAME@VERSION, which starts with a letter or digit, and has only those and ._-+:"
+    )]
+    InvalidDatasetName(String),
+    #[error(
         "invalid location {0:?}: expected LABEL/LABEL... with at most {MAX_LOCATION_LABEL_COUNT} \
          labels, each 1 to {MAX_LOCATION_LABEL_BYTES} ASCII letters, digits or characters of \"._-+:\""
     )]

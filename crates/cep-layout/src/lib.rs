@@ -40,7 +40,7 @@ pub use location::Location;
 pub use manifest::{
     Cell, FileTable, Manifest, ManifestBuilder, PathEntry, count_common_bytes, trim_path,
 };
-pub use names::{VersionName, validate_file_name};
+pub use names::{VersionName, validate_dataset_name, validate_file_name};
 pub use parse::{
     MAX_SELECTION_FILE_BYTES, ParseError, SelectionFile, parse_duration, parse_selection_file,
     parse_size,

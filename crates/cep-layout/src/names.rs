@@ -29,19 +29,26 @@ impl VersionName {
     }
 }
 
+fn is_valid_half(half: &str) -> bool {
+    half.len() <= MAX_VERSION_NAME_BYTES
+        && half.starts_with(char::is_alphanumeric)
+        && (half.chars()).all(|c| c.is_alphanumeric() || "._-+:".contains(c))
+}
+
+/// Checks that `text` can be the `NAME` of `NAME@VERSION`.
+pub fn validate_dataset_name(text: &str) -> Result<(), LayoutError> {
+    (is_valid_half(text).then_some(()))
+        .ok_or_else(|| LayoutError::InvalidDatasetName(text.to_owned()))
+}
+
 impl TryFrom<String> for VersionName {
     type Error = LayoutError;
 
     fn try_from(text: String) -> Result<Self, LayoutError> {
-        let is_valid = |half: &str| {
-            half.len() <= MAX_VERSION_NAME_BYTES
-                && half.starts_with(char::is_alphanumeric)
-                && half
-                    .chars()
-                    .all(|c| c.is_alphanumeric() || "._-+:".contains(c))
-        };
         match text.split_once('@') {
-            Some((name, version)) if is_valid(name) && is_valid(version) => Ok(Self(text)),
+            Some((name, version)) if is_valid_half(name) && is_valid_half(version) => {
+                Ok(Self(text))
+            }
             _ => Err(LayoutError::InvalidVersionName(text)),
         }
     }

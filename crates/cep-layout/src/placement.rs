@@ -78,20 +78,34 @@ impl Placement {
         builder.finish()
     }
 
-    /// Returns a copy in which `node` also holds `segments`. The holders are compared once per
-    /// class and not per segment, since every replica runs this for each batch of pinned copies.
+    /// Returns a copy in which `node` also holds `segments`.
     pub fn add_holder(&self, node: NodeId, segments: &RangeSet) -> Self {
+        self.change_holders(segments, |holders| {
+            if let Err(index) = holders.binary_search(&node) {
+                holders.insert(index, node);
+            }
+        })
+    }
+
+    /// Returns a copy in which `node` holds none of `segments`.
+    pub fn remove_holder(&self, node: NodeId, segments: &RangeSet) -> Self {
+        self.change_holders(segments, |holders| holders.retain(|&holder| holder != node))
+    }
+
+    /// Applies `change` to the holders of `segments`. They are compared once per class and not per
+    /// segment, since every replica runs this for each batch of pinned copies.
+    fn change_holders(&self, segments: &RangeSet, change: impl Fn(&mut Vec<NodeId>)) -> Self {
         let (mut classes, mut class_ids) = (Vec::new(), HashMap::new());
         // For each old class, the new class of its segments outside and inside `segments`.
         let mut new_ids = vec![[None; 2]; self.classes.len()];
         let mut runs = segments.iter().peekable();
         let convert = |(segment, &class): (u64, &ClassId)| {
             runs.next_if(|run| run.end <= segment);
-            let is_added = runs.peek().is_some_and(|run| run.start <= segment);
-            *new_ids[class as usize][usize::from(is_added)].get_or_insert_with(|| {
+            let is_selected = runs.peek().is_some_and(|run| run.start <= segment);
+            *new_ids[class as usize][usize::from(is_selected)].get_or_insert_with(|| {
                 let mut holders = self.classes[class as usize].clone();
-                if is_added && let Err(index) = holders.binary_search(&node) {
-                    holders.insert(index, node);
+                if is_selected {
+                    change(&mut holders);
                 }
                 *class_ids.entry(holders).or_insert_with_key(|holders| {
                     classes.push(holders.clone());

@@ -188,6 +188,8 @@ pub struct Overview {
     pub worker_session_count: Option<u64>,
     /// The failed proofs that receivers have reported to this leader.
     pub checksum_failure_count: Option<u64>,
+    /// Only the leader has it.
+    pub repair: Option<crate::repair::RepairStatus>,
 }
 
 impl Overview {
@@ -315,6 +317,10 @@ pub struct VersionStatus {
     pub map: Vec<MapSlice>,
     /// The first runs of bytes that no live holder serves.
     pub lost_ranges: Vec<FileRange>,
+    /// The number of copies that automatic repair maintains.
+    pub target_copy_count: Option<u32>,
+    /// The bytes with fewer copies than that on live nodes.
+    pub below_target_bytes: Option<u64>,
 }
 
 /// A range of offsets in one file.

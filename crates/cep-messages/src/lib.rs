@@ -14,6 +14,7 @@ pub mod publication;
 pub mod published_files;
 pub mod pull;
 pub mod raft;
+pub mod repair;
 pub mod replication;
 pub mod revocation;
 pub mod session;

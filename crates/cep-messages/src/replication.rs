@@ -14,6 +14,7 @@ use cep_layout::{
 use serde::{Deserialize, Serialize};
 
 use crate::admin::FileRange;
+use crate::repair::{PinnedBinding, SettingsChange};
 
 /// A segment lies within one aligned window of this many groups.
 pub const GROUPS_PER_SEGMENT: u64 = MAX_SEGMENT_BYTES / GROUP_BYTES;
@@ -71,6 +72,13 @@ pub enum ReplicationCall {
     },
     /// Converts [group keys](get_group_keys) to file ranges: `Ranges`.
     DescribeGroups { version: VersionId, keys: RangeSet },
+    /// Changes the settings of a dataset, and returns them: `Datasets`.
+    ChangeSettings {
+        dataset: String,
+        change: SettingsChange,
+    },
+    /// Lists the settings that differ from the defaults: `Datasets`.
+    ListSettings,
 }
 
 /// One run of a drain, a replication or a scrub: random, chosen by the command.
@@ -100,7 +108,21 @@ pub enum CopyAction {
         /// The segments with intact groups that do not count: [`CopyReport::uncounted_keys`], and
         /// those of a published file that is also another node's copy.
         shared_segments: RangeSet,
+        /// Whether it yields to readers, and leaves more space free.
+        is_repair: bool,
     },
+    /// Like [`Self::ListKnownDamage`], with [`CopyReport::published_keys`].
+    ListKnownCopies,
+    /// Allows a later [`Self::Delete`] of this run, until another run examines one of the segments.
+    PrepareDeletion,
+    /// Deletes the binding `number`, if it has only pinned copies of the prepared segments.
+    Delete { number: u64 },
+}
+
+impl CopyAction {
+    pub fn is_deletion(&self) -> bool {
+        matches!(self, Self::PrepareDeletion | Self::Delete { .. })
+    }
 }
 
 /// Returns the *group keys* of all of `segments`. The keys number the groups of a whole version:
@@ -226,6 +248,9 @@ pub struct CopyReport {
     pub unreachable_sources: Vec<NodeId>,
     /// The verified keys without a pinned copy, by the file that has them.
     pub published_keys: BTreeMap<FileIdentity, RangeSet>,
+    /// The pinned copies that the task has added.
+    pub added_binding: Option<PinnedBinding>,
+    pub deleted_bytes: u64,
 }
 
 impl CopyReport {

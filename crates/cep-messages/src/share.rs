@@ -61,6 +61,18 @@ pub struct Owner {
 }
 
 impl Owner {
+    /// The cluster's automatic repair.
+    pub const REPAIR: Self = Self {
+        name_hash: 1,
+        weight: DEFAULT_WEIGHT,
+    };
+
+    /// Returns how many times each use of a resource counts. Repair thus takes 6% of a resource that
+    /// a reader saturates, and never starves.
+    pub fn get_cost_factor(self) -> u64 {
+        if self == Self::REPAIR { 16 } else { 1 }
+    }
+
     pub fn new(name: &str, weight: Weight) -> Self {
         let name_hash = hash_name(name);
         Self { name_hash, weight }

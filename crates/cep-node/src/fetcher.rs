@@ -11,6 +11,7 @@ use cep_core::source_choice::{Source, SourceWait};
 use cep_layout::{NodeId, SegmentRecord};
 use cep_messages::catalog::RecordPage;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
+use cep_messages::share::Share;
 use cep_peer::internal::{Lane, Pool, Refusal, Replicas, Response, select_read_ahead};
 use cep_proof::{Block, ProofError, Tree};
 use cep_store::holder::{FetchBlocks, record_progress};
@@ -38,6 +39,8 @@ pub(super) struct BlockFetcher {
     /// The strongest reason since the last wait for which a holder may yet serve what it has refused.
     temporary_absence: Option<Absence>,
     untested_wait: Duration,
+    /// The share of its pulls for pinned copies.
+    pub share: Share,
 }
 
 impl BlockFetcher {
@@ -51,6 +54,7 @@ impl BlockFetcher {
             failed_holders: BTreeSet::new(),
             temporary_absence: None,
             untested_wait: Duration::ZERO,
+            share: Share::default(),
         }
     }
 
@@ -146,6 +150,7 @@ impl FetchBlocks for BlockFetcher {
         let last = blocks.last()?;
         let pull = Pull {
             priority: COPY_PRIORITY,
+            share: self.share,
             read_ahead: select_read_ahead(&find_record(&self.records, last)?.extent, &last.leaves),
             ..Pull::new(self.records.version.id, blocks)
         };

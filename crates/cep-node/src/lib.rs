@@ -27,6 +27,7 @@ use tokio::net::TcpListener;
 
 use crate::address::AddressMonitor;
 use crate::cache::Cache;
+pub use tasks::ScrubOptions;
 use tasks::TaskRunner;
 
 /// The limit of the open published files. They get at most an eighth of the descriptors, since
@@ -48,6 +49,8 @@ pub struct NodeOptions {
     /// Whether copies on storage that a reboot clears count as copies.
     pub trusts_volatile_storage: bool,
     pub cache: CacheOptions,
+    /// Without it, the node hashes only what has changed or has failed a proof.
+    pub scrub: Option<ScrubOptions>,
     pub peer: PeerOptions,
     /// The source of `peer`, which is resolved again if the host loses its address.
     pub peer_settings: PeerSettings,
@@ -165,6 +168,7 @@ async fn serve_store(
     };
     tokio::select! {
         never = tasks.run() => match never {},
+        never = tasks.scrub_forever(options.scrub) => match never {},
         never = cache.monitor_disk() => match never {},
         error = run_sessions => Err(error),
     }

@@ -5,6 +5,7 @@ mod error;
 pub mod http;
 mod listener;
 pub mod raft;
+mod repair;
 mod sessions;
 
 use std::{net::SocketAddr, path::PathBuf};
@@ -64,6 +65,7 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
     tokio::select! {
         error = sessions.wait_for_failure() => Err(Error::LeaderThread(error)),
         never = sessions.enforce_revocations() => match never {},
+        never = Box::pin(sessions.repair_forever()) => match never {},
         never = sessions.monitor_readiness() => match never {},
         Err(error) = serve_http(options.http_address, node.get_handle(), sessions.clone()) => Err(error),
         error = node.run(options.snapshot_threshold_bytes) => Err(error),

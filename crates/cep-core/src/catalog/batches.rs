@@ -29,6 +29,18 @@ impl SealedVersion {
     /// Groups a page of the segments from `start` on, or only those of `node`, by their holders.
     pub fn list_batches(&self, node: Option<NodeId>, start: SegmentId) -> BatchPage {
         let mut segments = self.iter_segments(node, start);
+        let batches = self.group_segments(&mut segments, BATCH_BYTES);
+        let next = segments.next();
+        BatchPage { batches, next }
+    }
+
+    /// Takes one page of the ascending `segments`, and groups it by holders into batches of about
+    /// `batch_bytes`.
+    pub fn group_segments(
+        &self,
+        segments: &mut impl Iterator<Item = SegmentId>,
+        batch_bytes: u64,
+    ) -> Vec<SegmentBatch> {
         let (mut batches, mut open_batches) = (Vec::new(), BTreeMap::<_, OpenBatch>::new());
         let mut entry_count = 0;
         while entry_count < PAGE_ENTRY_COUNT
@@ -48,7 +60,7 @@ impl SealedVersion {
             open.batch.byte_count += extent.byte_count();
             open.span_bytes += extent.bounds().end - extent.bounds().start;
             open.segment_count += 1;
-            if open.batch.byte_count >= BATCH_BYTES
+            if open.batch.byte_count >= batch_bytes
                 || open.span_bytes >= BATCH_SPAN_BYTES
                 || open.segment_count >= BATCH_SEGMENT_COUNT
             {
@@ -56,8 +68,7 @@ impl SealedVersion {
             }
         }
         batches.extend(open_batches.into_values().map(|open| open.batch));
-        let next = segments.next();
-        BatchPage { batches, next }
+        batches
     }
 
     /// Counts the files and the bytes of the segments that are placed on `node`.

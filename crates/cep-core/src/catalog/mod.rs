@@ -22,6 +22,7 @@ mod listing;
 mod open;
 mod pinned;
 mod removal;
+mod repair;
 mod runs;
 mod seal_error;
 mod seal_order;
@@ -55,6 +56,7 @@ pub(crate) use format_4::CatalogV4;
 pub use inventory::Inventory;
 pub use open::{OpenVersion, SealedContent};
 use pinned::PinnedSegments;
+pub use repair::{RepairCopies, RepairState};
 pub use runs::{NodeRuns, PublicationRun};
 pub use seal_error::SealError;
 use seal_order::{SealOrder, SealStamp};
@@ -100,6 +102,7 @@ pub struct Catalog {
     seals: SealTable,
     seal_order: SealOrder,
     chains: ChainTable,
+    repair: RepairState,
     #[serde(skip)]
     changes: RecentChanges,
 }
@@ -293,6 +296,7 @@ impl Catalog {
                     .start_drain(log_index, node)
                     .map(CatalogReply::Draining);
             }
+            CatalogCommand::Repair(command) => return self.apply_repair_command(command),
             CatalogCommand::CancelDrain(node) => self.end_drain(node),
             CatalogCommand::CancelDrainById(node, drain) => {
                 if self.get_drain(node) == Some(drain) {

@@ -101,6 +101,7 @@ impl Catalog {
 
     /// Forgets the pinned copies of `segments` of `layer`.
     pub(super) fn forget_pinned(&mut self, layer: VersionId, segments: &RangeSet) {
+        self.repair.forget_segments(layer, segments);
         let (nodes, layer) = (
             (layer, NodeId(0))..=(layer, NodeId(u64::MAX)),
             &self.sealed[&layer],
@@ -150,6 +151,27 @@ impl Catalog {
         let pinned = self.pinned.entry((version, node)).or_default();
         pinned.segments = Arc::new(pinned.segments.union(&added));
         pinned.byte_count += added_bytes;
+        Ok(())
+    }
+
+    /// Removes `node` from the holders of `segments`.
+    pub(super) fn remove_pinned_copies(
+        &mut self,
+        version: VersionId,
+        node: NodeId,
+        segments: &RangeSet,
+    ) -> Result<(), CallError> {
+        let mut sealed = self.require_sealed(version)?.clone();
+        if let Some(mut pinned) = self.pinned.remove(&(version, node)) {
+            pinned.byte_count -= pinned.count_bytes(&sealed, segments);
+            pinned.segments = Arc::new(pinned.segments.subtract(segments));
+            if !pinned.segments.is_empty() {
+                self.pinned.insert((version, node), pinned);
+            }
+        }
+        sealed.placement = Arc::new(sealed.placement.remove_holder(node, segments));
+        self.sealed.insert(version, sealed);
+        self.record_change(version);
         Ok(())
     }
 

@@ -83,6 +83,16 @@ impl Leader {
         observation
     }
 
+    /// Returns what each live holder has announced.
+    pub fn list_announcements(&self) -> BTreeMap<NodeId, Arc<HoldingsTable>> {
+        let sessions = self.iter_holder_sessions();
+        let tables = sessions.filter_map(|session| match &session.kind {
+            SessionKind::Holder(holder) => Some((holder.node, holder.holdings.clone())),
+            _ => None,
+        });
+        tables.collect()
+    }
+
     /// Returns what the receiver `peer` has counted.
     pub(super) fn measure_throughput(&self, now: Duration, peer: PeerId) -> Throughput {
         let rate = self.rates.measure_download_rate(now, [peer].into_iter());

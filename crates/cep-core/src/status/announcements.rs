@@ -16,7 +16,7 @@ use crate::leader::Observation;
 const WINDOW_SEGMENT_COUNT: u32 = 1 << 17;
 
 /// The table of each live holder.
-pub(super) type Announcements = BTreeMap<NodeId, Arc<HoldingsTable>>;
+pub type Announcements = BTreeMap<NodeId, Arc<HoldingsTable>>;
 
 impl Observation {
     pub(super) fn list_announcements(&self) -> Announcements {
@@ -44,7 +44,7 @@ pub(super) fn iter_unannounced(
 
 /// Returns the copies of `sealed`. A segment counts only on the nodes on which it is placed, since
 /// readers ask no others.
-pub(super) fn combine_announcements<'a>(
+pub(crate) fn combine_announcements<'a>(
     sealed: &'a SealedVersion,
     announcements: &Announcements,
 ) -> VersionCopies<'a> {

@@ -8,14 +8,24 @@ use cep_messages::admin::{
     Availability, FileRange, MAX_MAP_SLICES, MAX_OVERVIEW_LOST_RANGES, MapSlice,
 };
 use cep_messages::dispatch::Holdings;
+use cep_messages::repair::MAX_COPY_COUNT;
 
 use super::segment_copies::{SegmentCopies, SegmentHolder};
 use super::shared_files::SharedFiles;
 
 /// The copies of a version, as consecutive runs of all its cells.
-pub(super) struct VersionCopies<'a> {
+pub(crate) struct VersionCopies<'a> {
     manifest: &'a Manifest,
     runs: Vec<(Range<CellId>, Copies)>,
+}
+
+/// Bytes in `cells` whose number of durable copies is from `min_count` to `max_count`.
+pub(crate) struct CopyLevel {
+    pub cells: Range<CellId>,
+    pub min_count: u32,
+    pub max_count: u32,
+    /// The size of those bytes, unless they are all bytes of the cells.
+    partial_bytes: Option<u64>,
 }
 
 enum Copies {
@@ -171,6 +181,50 @@ impl<'a> VersionCopies<'a> {
             }));
         }
         (availability, map)
+    }
+
+    /// Iterates over levels that together have each byte once.
+    pub fn iter_levels(&self) -> impl Iterator<Item = CopyLevel> {
+        self.runs.iter().flat_map(|(cells, copies)| {
+            let create_level = |min_count, max_count, partial_bytes| CopyLevel {
+                cells: cells.clone(),
+                min_count,
+                max_count,
+                partial_bytes,
+            };
+            match copies {
+                Copies::Uniform(counts) => {
+                    let max_count = (counts.durable_count + counts.unidentified_count) as u32;
+                    vec![create_level(counts.count_copies(0).1, max_count, None)]
+                }
+                Copies::Partial(_, copies) => (copies.iter_levels())
+                    .map(|(count, byte_count)| create_level(count, count, Some(byte_count)))
+                    .collect(),
+            }
+        })
+    }
+
+    /// Returns, at each index, the bytes that certainly have at most that many durable copies.
+    pub fn count_scarce_bytes(&self) -> [u64; MAX_COPY_COUNT as usize] {
+        let mut totals = [0; MAX_COPY_COUNT as usize];
+        for level in self.iter_levels() {
+            let byte_count = level.partial_bytes.unwrap_or_else(|| {
+                let parts = iter_segment_parts(self.manifest, level.cells);
+                parts.map(|part| part.count_bytes()).sum()
+            });
+            for total in totals.iter_mut().skip(level.max_count as usize) {
+                *total += byte_count;
+            }
+        }
+        totals
+    }
+
+    /// Returns runs of cells of which no holder serves any byte. They omit segments with partial cells.
+    pub fn find_sourceless_cells(&self) -> RangeSet {
+        let runs = self.runs.iter();
+        runs.filter(|(_, copies)| matches!(copies, Copies::Uniform(counts) if counts.is_lost()))
+            .map(|(cells, _)| cells.start.into()..cells.end.into())
+            .collect()
     }
 
     /// Returns the cells with a byte that no holder is known to serve.

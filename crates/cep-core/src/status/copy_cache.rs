@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use cep_layout::{Placement, VersionId};
 use cep_messages::admin::{Availability, FileRange, MapSlice};
 use cep_messages::holdings_table::HoldingsTable;
+use cep_messages::repair::MAX_COPY_COUNT;
 
 use super::announcements::{Announcements, combine_announcements, iter_unannounced};
 use crate::catalog::SealedVersion;
@@ -19,6 +20,8 @@ use crate::leader::Observation;
 pub(super) struct CopySummary {
     pub has_unannounced_holder: bool,
     pub availability: Availability,
+    /// Each index has the bytes with at most that many copies.
+    pub scarce_bytes: [u64; MAX_COPY_COUNT as usize],
     /// Without the waiting requests.
     pub map: Vec<MapSlice>,
     pub lost_ranges: Vec<FileRange>,
@@ -116,6 +119,7 @@ fn summarize_copies(
     CopySummary {
         has_unannounced_holder: iter_unannounced(sealed, announcements).next().is_some(),
         availability,
+        scarce_bytes: copies.count_scarce_bytes(),
         map,
         lost_ranges: match availability.unavailable_bytes {
             0 => Vec::new(),
@@ -124,7 +128,11 @@ fn summarize_copies(
     }
 }
 
-fn list_changed_versions(earlier: &Announcements, later: &Announcements) -> BTreeSet<VersionId> {
+/// Returns the versions of which some node's announcement differs.
+pub fn list_changed_versions(
+    earlier: &Announcements,
+    later: &Announcements,
+) -> BTreeSet<VersionId> {
     let (empty, mut changed) = (HoldingsTable::default(), BTreeSet::new());
     for node in BTreeSet::from_iter(earlier.keys().chain(later.keys())) {
         let [earlier, later] =

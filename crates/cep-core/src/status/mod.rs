@@ -28,9 +28,11 @@ use crate::catalog::{SealedVersion, VersionView};
 use crate::leader::{Leader, Observation};
 use crate::requests::RequestRecord;
 use crate::state::ClusterState;
-use announcements::{combine_announcements, iter_unannounced};
+pub use announcements::Announcements;
+pub(crate) use announcements::combine_announcements;
+use announcements::iter_unannounced;
 use copy_cache::SharedSummary;
-pub use copy_cache::{CopyCache, CountingJob};
+pub use copy_cache::{CopyCache, CountingJob, list_changed_versions};
 pub use requests::OriginTable;
 
 /// The part of the overview that every replica knows.
@@ -186,6 +188,8 @@ impl OverviewDraft {
                 continue;
             };
             version.availability = Some(summary.availability);
+            version.below_target_bytes =
+                (version.target_copy_count).map(|count| summary.scarce_bytes[count as usize - 1]);
             version.lost_ranges.clone_from(&summary.lost_ranges);
             if let Some(demand) = observation.demand.get(&version.id) {
                 version.map.clone_from(&summary.map);
@@ -255,6 +259,10 @@ fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersi
                 availability: None,
                 map: Vec::new(),
                 lost_ranges: Vec::new(),
+                target_copy_count: (state.catalog.get_repair_state())
+                    .get_settings(sealed.info.name.get_dataset())
+                    .copy_count,
+                below_target_bytes: None,
             };
             (status, sealed.clone())
         })

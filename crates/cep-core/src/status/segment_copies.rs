@@ -139,6 +139,18 @@ impl SegmentCopies {
         )
     }
 
+    /// Iterates over the numbers of known durable copies, each with the size of the bytes that have it.
+    pub fn iter_levels(&self) -> impl Iterator<Item = (u32, u64)> {
+        let totals = self.scarce.iter();
+        let totals = totals.map(|offsets| self.count_bytes(offsets, self.segment.bounds()));
+        let mut previous_total = 0;
+        let sizes = (totals.chain([self.segment.byte_count()]))
+            .map(move |total| total.saturating_sub(std::mem::replace(&mut previous_total, total)));
+        (self.whole_copy_count as u32..)
+            .zip(sizes)
+            .filter(|&(_, byte_count)| byte_count > 0)
+    }
+
     /// Returns the number of the segment's bytes at `offsets` in `window`.
     pub fn count_bytes(&self, offsets: &Extent, window: Range<u64>) -> u64 {
         if self.segment.is_contiguous() {

@@ -4,10 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
+use cep_layout::{RangeSet, VersionId, VersionInfo};
+use cep_messages::repair::PinnedBinding;
 use cep_messages::replication::{CopyAction, CopyReport, CopyTask, ReplicationCall};
+use cep_messages::share::Owner;
 use cep_session::{Error, ErrorKind, catalog};
-use cep_store::holder::{SkippedCopies, StagedCopies};
+use cep_store::holder::{HolderWriter, PinOptions, SkippedCopies, StagedCopies};
 use tokio::time::sleep;
 
 use super::{ProgressClock, RETRY_DELAY, TaskRunner, borrow_records};
@@ -25,28 +27,56 @@ impl TaskRunner {
     ) -> Result<CopyReport, Error> {
         self.prepare_version(&version).await?;
         let id = version.id;
-        if let CopyAction::ListKnownDamage = action {
-            return Ok(self
-                .store
-                .report_copies(id, &segments, &SkippedCopies::default()));
+        match action {
+            CopyAction::ListKnownDamage => {
+                return Ok((self.store).report_copies(id, &segments, &SkippedCopies::default()));
+            }
+            CopyAction::ListKnownCopies => {
+                return (self.report_copies(id, segments, SkippedCopies::default())).await;
+            }
+            CopyAction::PrepareDeletion => {
+                // The leader may remove the copies from the placement, and then fail.
+                self.records.defer_record(id);
+                let prepare = move |writer: &mut HolderWriter| {
+                    writer.prepare_deletion(id, segments, run);
+                    Ok(CopyReport::default())
+                };
+                return self.write(prepare).await;
+            }
+            CopyAction::Delete { number } => {
+                let deletion = self.write(move |writer| writer.delete_binding(id, number, run));
+                let deleted_bytes = deletion.await;
+                self.records.request_record(id);
+                return Ok(CopyReport {
+                    deleted_bytes: deleted_bytes?,
+                    ..CopyReport::default()
+                });
+            }
+            CopyAction::Check | CopyAction::Recheck | CopyAction::Pin { .. } => {}
         }
         let selected = segments.clone();
         self.write(move |writer| writer.repair_indexes(id, &selected, run))
             .await?;
-        let (mut copied_bytes, mut unreachable_sources) = (0, Vec::new());
+        let (mut copied_bytes, mut unreachable_sources, mut added_binding) = (0, Vec::new(), None);
         let is_recheck = matches!(action, CopyAction::Recheck);
         let skipped = if let CopyAction::Pin {
             sources,
             shared_segments,
+            is_repair,
         } = action
         {
+            let options = PinOptions {
+                sources,
+                shared_segments,
+                is_repair,
+            };
             let staged = self
-                .stage_copies(id, &segments, sources, shared_segments, processed_bytes)
+                .stage_copies(id, &segments, options, processed_bytes)
                 .await?;
             (copied_bytes, unreachable_sources) =
                 (staged.count_bytes(), staged.unreachable_sources.clone());
             let skipped = staged.skipped_copies.clone();
-            self.commit_copies(version, &segments, staged).await?;
+            added_binding = self.commit_copies(version, &segments, staged).await?;
             skipped
         } else {
             let (store, segments) = (self.store.clone(), segments.clone());
@@ -58,12 +88,24 @@ impl TaskRunner {
             })
             .await?
         };
+        Ok(CopyReport {
+            copied_bytes,
+            unreachable_sources,
+            added_binding,
+            ..self.report_copies(id, segments, skipped).await?
+        })
+    }
+
+    async fn report_copies(
+        &self,
+        id: VersionId,
+        segments: RangeSet,
+        skipped: SkippedCopies,
+    ) -> Result<CopyReport, Error> {
         let store = self.store.clone();
         self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
             store.save_health();
             Ok(CopyReport {
-                copied_bytes,
-                unreachable_sources,
                 published_keys: store.identify_published_files(id, &segments, &skipped)?,
                 ..store.report_copies(id, &segments, &skipped)
             })
@@ -130,13 +172,15 @@ impl TaskRunner {
         &self,
         version: VersionId,
         segments: &RangeSet,
-        sources: Vec<NodeId>,
-        shared_segments: RangeSet,
+        options: PinOptions,
         processed_bytes: Arc<AtomicU64>,
     ) -> Result<StagedCopies, Error> {
         let page = catalog::fetch_segment_records(&self.client, version, segments).await?;
         let (store, page) = (self.store.clone(), Arc::new(page));
-        let fetcher = self.create_fetcher(page.clone());
+        let mut fetcher = self.create_fetcher(page.clone());
+        if options.is_repair {
+            fetcher.share.owner = Owner::REPAIR;
+        }
         self.run_disk_operation(
             self.staging_lock.clone().lock_owned(),
             &self.staging_clock,
@@ -144,8 +188,7 @@ impl TaskRunner {
                 store.stage_copies(
                     exclusive,
                     &borrow_records(&page),
-                    &sources,
-                    &shared_segments,
+                    &options,
                     || fetcher.clone(),
                     &processed_bytes,
                 )
@@ -161,7 +204,7 @@ impl TaskRunner {
         version: VersionInfo,
         segments: &RangeSet,
         staged: StagedCopies,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<PinnedBinding>, Error> {
         // Once bound, copies outlast a removal that has not confirmed their deletion.
         let probe = self.record_copies(version.clone(), RangeSet::new(), RangeSet::new());
         if let Err(error) = probe.await
@@ -176,11 +219,12 @@ impl TaskRunner {
             let result = binding.await;
             // The version may have been removed meanwhile.
             self.changes.request_comparison(id.into());
-            result?;
+            let added_binding = result?;
             let pinned = self.store.list_pinned_segments(id).intersect(segments);
             let published = self.store.list_published_segments(id, false);
             self.record_copies(version, pinned, published.intersect(segments))
                 .await
+                .map(|()| added_binding)
         };
         commit.await.inspect_err(|_| self.records.defer_record(id))
     }

@@ -9,6 +9,7 @@ mod copies;
 mod reconciliation;
 mod records;
 mod replicas;
+mod scrubbing;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -30,6 +31,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
 use self::changes::{ChangeTracker, Scope};
+pub use self::scrubbing::ScrubOptions;
 use super::fetcher::BlockFetcher;
 
 /// The delay after a failed poll or reconciliation.

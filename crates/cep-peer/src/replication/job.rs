@@ -533,6 +533,7 @@ impl<'a> Job<'a> {
                     CopyAction::Pin {
                         sources,
                         shared_segments,
+                        is_repair: false,
                     },
                 )
             }

@@ -10,10 +10,13 @@ mod outcome;
 mod retries;
 mod unrecorded;
 
+use std::collections::BTreeMap;
+
 use cep_core::replication::NodeEntries;
 use cep_layout::{NodeId, RangeSet, VersionId, VersionName};
 use cep_messages::admin::{AdminCall, AdminReply};
 use cep_messages::catalog::CatalogReply;
+use cep_messages::repair::{DatasetSettings, SettingsChange};
 use cep_messages::replication::{RangeSummary, ReplicationCall, SegmentBatch};
 use cep_session::catalog::call_catalog;
 use cep_session::{Error, ErrorKind, SchedulerClient, catalog, describe_wrong_reply};
@@ -111,6 +114,23 @@ pub async fn scrub_version(
     Job::new(client, Goal::Scrub, progress)
         .run(Some(version))
         .await
+}
+
+/// Applies `change` to the settings of `dataset`, and returns them under its name.
+pub async fn change_dataset_settings(
+    client: &SchedulerClient,
+    dataset: String,
+    change: SettingsChange,
+) -> Result<BTreeMap<String, DatasetSettings>, Error> {
+    let call = ReplicationCall::ChangeSettings { dataset, change };
+    Ok(call_catalog!(client, call.into() => Datasets))
+}
+
+/// Returns the settings of each dataset that has others than the defaults.
+pub async fn list_dataset_settings(
+    client: &SchedulerClient,
+) -> Result<BTreeMap<String, DatasetSettings>, Error> {
+    Ok(call_catalog!(client, ReplicationCall::ListSettings.into() => Datasets))
 }
 
 /// Resolves `name`. Fails on a wrong role, which a job would take for the failure of a node.

@@ -224,7 +224,7 @@ impl CatalogService {
         })
     }
 
-    async fn propose(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
+    pub(crate) async fn propose(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
         match self.raft.propose(Command::Catalog(command)).await? {
             Applied::Catalog(reply) => Ok(*reply),
             other => unreachable!("a catalog command was applied as {other:?}"),
@@ -299,9 +299,17 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
             | ReplicationCall::ListLayers { .. }
             | ReplicationCall::FindSegments { .. }
             | ReplicationCall::ListBatches { .. }
+            | ReplicationCall::ListSettings
             | ReplicationCall::GetRecords { .. } => return Ok(()),
             ReplicationCall::RecordCopies { .. } => ("acting as a holder", Role::Node),
+            ReplicationCall::RunCopyTask { task, .. } if task.action.is_deletion() => {
+                let message = "only the leader's automatic repair deletes copies";
+                return Err(CallError::Denied(message.to_owned()));
+            }
             _ if identity.role == Role::Scheduler => return Ok(()),
+            ReplicationCall::ChangeSettings { .. } => {
+                ("changing the settings of a dataset", Role::Publisher)
+            }
             ReplicationCall::StartDrain(_) | ReplicationCall::CancelDrain(..) => {
                 ("draining a node", Role::Publisher)
             }

@@ -1,9 +1,11 @@
 //! The leader's side of drains, replications and scrubs. It keeps no state outside the catalog.
 
+use cep_core::catalog::Catalog;
 use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::publication::{Task, TaskOutput};
-use cep_messages::replication::{CopyAction, CopyTask, Holding, ReplicationCall};
+use cep_messages::repair::RepairCommand;
+use cep_messages::replication::{CopyAction, CopyReport, CopyTask, Holding, ReplicationCall};
 use cep_messages::session::CallError;
 use cep_transport::Identity;
 
@@ -67,7 +69,18 @@ impl CatalogService {
                 version,
                 node,
                 task,
-            } => self.run_copy_task(version, node, task).await,
+            } => (self
+                .run_copy_task(version, node, task, CallError::Failed)
+                .await)
+                .map(CatalogReply::Copies),
+            ReplicationCall::ChangeSettings { dataset, change } => {
+                let command = RepairCommand::ChangeSettings { dataset, change };
+                self.propose(CatalogCommand::Repair(command)).await
+            }
+            ReplicationCall::ListSettings => {
+                let read = |catalog: &Catalog| (*catalog.get_repair_state().settings).clone();
+                (self.read_linearizably(read).await).map(CatalogReply::Datasets)
+            }
             ReplicationCall::RecordStoredCopies(node) => {
                 let error = match self.run_task(node, Task::RecordStoredCopies).await {
                     Ok(TaskOutput::UnrecordedCopies(paths)) => {
@@ -132,12 +145,14 @@ impl CatalogService {
     }
 
     /// Returns the report of the task, once `node` has announced what the task has changed.
-    async fn run_copy_task(
+    /// `create_unreachable_error` gives the error for a node that does not poll.
+    pub(crate) async fn run_copy_task(
         &self,
         version: VersionId,
         node: NodeId,
         task: CopyTask,
-    ) -> Result<CatalogReply, CallError> {
+        create_unreachable_error: fn(String) -> CallError,
+    ) -> Result<CopyReport, CallError> {
         if let CopyAction::Pin { .. } = task.action {
             self.raft
                 .read(|state| state.catalog.check_not_draining(node))?;
@@ -152,14 +167,18 @@ impl CatalogService {
                 self.wait_until_bound(node, &info)
                     .await
                     .map_err(CallError::Failed)?;
-                return Ok(CatalogReply::Copies(report));
+                return Ok(report);
             }
             Ok(_) => TaskError::unexpected_output(),
             Err(error) => error,
         };
         // The removal of the version may be the cause.
         self.get_sealed(version).await?;
-        Err(CallError::Failed(self.describe_task_error(node, &error)))
+        let create_error = match error {
+            TaskError::Unreachable => create_unreachable_error,
+            TaskError::Failed(_) => CallError::Failed,
+        };
+        Err(create_error(self.describe_task_error(node, &error)))
     }
 
     async fn record_copies(

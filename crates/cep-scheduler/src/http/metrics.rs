@@ -7,6 +7,7 @@ use std::fmt::Debug;
 use cep_messages::admin::{
     NodeStatus, Overview, ReplicaState, ReplicaStatus, SchedulerStatus, VersionStatus,
 };
+use cep_messages::repair::RepairStatus;
 use prometheus_client::encoding::EncodeMetric;
 use prometheus_client::metrics::TypedMetric;
 use prometheus_client::metrics::counter::Counter;
@@ -68,6 +69,7 @@ pub fn encode_metrics(status: &SchedulerStatus) -> String {
     add_replica_metrics(&mut metrics, &status.replica);
     add_node_metrics(&mut metrics, &status.overview.nodes);
     add_version_metrics(&mut metrics, &status.overview);
+    add_repair_metrics(&mut metrics, status.overview.repair);
     add_request_metrics(&mut metrics, &status.overview);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &metrics.0)
@@ -161,6 +163,11 @@ fn add_version_metrics(metrics: &mut Metrics, overview: &Overview) {
         sample(|version| Some(version.availability?.unavailable_bytes)),
     );
     metrics.add_family::<Gauge>(
+        "below_target_bytes",
+        "Bytes with fewer copies on live holders than their dataset's target",
+        sample(|version| version.below_target_bytes),
+    );
+    metrics.add_family::<Gauge>(
         "volatile_bytes",
         "Bytes that live holders have only in memory",
         sample(|version| Some(version.availability?.volatile_bytes)),
@@ -169,6 +176,24 @@ fn add_version_metrics(metrics: &mut Metrics, overview: &Overview) {
         "unknown_bytes",
         "Bytes with at most one known copy, whose holders' announcements are incomplete",
         sample(|version| Some(version.availability?.unknown_bytes)),
+    );
+}
+
+fn add_repair_metrics(metrics: &mut Metrics, repair: Option<RepairStatus>) {
+    metrics.add_scalar::<Counter>(
+        "repair_copied_bytes",
+        "Bytes that automatic repair has copied",
+        repair.map(|repair| repair.copied_bytes),
+    );
+    metrics.add_scalar::<Counter>(
+        "repair_deleted_bytes",
+        "Bytes of surplus copies that automatic repair has deleted",
+        repair.map(|repair| repair.deleted_bytes),
+    );
+    metrics.add_scalar::<Gauge>(
+        "repair_suspended_nodes",
+        "Dead nodes that are not repaired, because so many have failed together",
+        repair.map(|repair| repair.suspended_node_count),
     );
 }
 

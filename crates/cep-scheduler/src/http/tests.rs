@@ -26,6 +26,8 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
         damaged_bytes: 0,
     };
     let version = VersionStatus {
+        target_copy_count: None,
+        below_target_bytes: None,
         id: VersionId(2),
         name: "ocean@v1".to_owned(),
         byte_count: 900,

@@ -17,7 +17,7 @@ use cep_messages::session::{CallError, Subject};
 use cep_transport::{Identity, Role};
 
 use super::leader_thread::describe_not_serving;
-use super::{Sessions, propose_request_command};
+use super::{Sessions, Shared, propose_request_command};
 use crate::catalog::run_blocking;
 
 /// The status omits the leader's knowledge if its thread is busy for this long.
@@ -35,6 +35,22 @@ impl Sessions {
             tokio::time::sleep(READINESS_POLL_INTERVAL).await;
         }
         std::future::pending().await
+    }
+
+    /// Runs automatic repair whenever this replica leads.
+    pub async fn repair_forever(&self) -> Infallible {
+        let observe_nodes = async || {
+            let nodes = self.read_nodes().await?;
+            let observe = (self.0.leader).inspect(|leader, _| leader.list_announcements());
+            Ok((nodes, observe.await.ok_or_else(describe_not_serving)?))
+        };
+        let Shared {
+            raft,
+            catalog,
+            repair_status,
+            ..
+        } = &*self.0;
+        crate::repair::repair_forever(raft, catalog, repair_status, observe_nodes).await
     }
 
     /// Returns whether `replica`, or any earlier status of this process, is ready.
@@ -88,6 +104,7 @@ impl Sessions {
             let _ = tokio::time::timeout(timeout.saturating_sub(start.elapsed()), count).await;
         }
         let mut overview = run_blocking(move || draft.complete(leader_age)).await;
+        overview.repair = is_leader.then(|| *self.0.repair_status.lock());
         // Without a leader, this replica may be the one that is cut off.
         if overview.total_progress.is_none() && replica.leader.is_some() {
             self.add_heartbeat_liveness(&mut overview.nodes);

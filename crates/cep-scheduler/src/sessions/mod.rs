@@ -45,6 +45,7 @@ struct Shared {
     copy_cache: Arc<tokio::sync::Mutex<cep_core::status::CopyCache>>,
     /// Held while copies are counted, which may outlast the status that needs them.
     counting_lock: Arc<tokio::sync::Mutex<()>>,
+    repair_status: Arc<parking_lot::Mutex<cep_messages::repair::RepairStatus>>,
     /// Whether the replica has been ready since its start. Until then its state may be a snapshot.
     was_ready: AtomicBool,
 }
@@ -66,6 +67,7 @@ impl Sessions {
             origins: parking_lot::Mutex::default(),
             copy_cache: Arc::default(),
             counting_lock: Arc::default(),
+            repair_status: Arc::default(),
             was_ready: AtomicBool::new(false),
         })))
     }

@@ -12,7 +12,7 @@ use cep_layout::{Extent, GROUP_BYTES};
 
 use super::binding::EDGES_EXTENSION;
 use super::error::HolderError;
-use super::pinned::check_free_space;
+use super::pinned::{MAX_RESERVED_BYTES, check_free_space};
 use crate::files::{get_parent_directory, sync_file};
 use crate::io_error::IoContext;
 
@@ -52,6 +52,7 @@ impl EdgeWriter {
             get_parent_directory(&self.path),
             "edge groups of the replica",
             edge_bytes,
+            MAX_RESERVED_BYTES,
         )?;
         let start = self.end_position;
         self.end_position += segment.byte_count();

@@ -64,7 +64,7 @@ pub use fragment::FetchBlock;
 pub use marker::PublicationMarker;
 pub use monitor::Monitor;
 pub use open_file::{CallClock, OpenFile, ReadMode};
-pub use pinned::{FetchBlocks, StagedCopies};
+pub use pinned::{FetchBlocks, PinOptions, StagedCopies};
 pub use progress::{ProgressClock, record_progress};
 pub use scan::{PublicationSource, Scan};
 pub use scrub::SkippedCopies;

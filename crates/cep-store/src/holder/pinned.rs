@@ -29,8 +29,17 @@ use super::stored_tree::StoredTree;
 use crate::files::{get_parent_directory, sync_directory, sync_file};
 use crate::io_error::IoContext;
 
-/// Pinned copies leave a twentieth of their file system free, or this much if that is less.
-const MAX_RESERVED_BYTES: u64 = 1 << 30;
+/// Pinned copies leave a twentieth of their file system free. Unless automatic repair makes them,
+/// this much suffices.
+pub(super) const MAX_RESERVED_BYTES: u64 = 1 << 30;
+
+/// Where a download of pinned copies gets its bytes, and how much space it may use.
+pub struct PinOptions {
+    pub sources: Vec<NodeId>,
+    /// The segments that are downloaded even if the node has an intact copy.
+    pub shared_segments: RangeSet,
+    pub is_repair: bool,
+}
 
 /// A blocking client of the holders of one version.
 pub trait FetchBlocks {
@@ -83,8 +92,11 @@ impl HolderStore {
         self: &Arc<Self>,
         exclusive: impl Send + Sync + 'static,
         records: &SealedRecords,
-        sources: &[NodeId],
-        shared_segments: &RangeSet,
+        PinOptions {
+            sources,
+            shared_segments,
+            is_repair,
+        }: &PinOptions,
         create_fetcher: impl Fn() -> F + Sync,
         written_bytes: &AtomicU64,
     ) -> Result<StagedCopies, HolderError> {
@@ -131,6 +143,11 @@ impl HolderStore {
                     self.directory.root(),
                     "pinned copies",
                     data_bytes + tree_bytes,
+                    if *is_repair {
+                        u64::MAX
+                    } else {
+                        MAX_RESERVED_BYTES
+                    },
                 )
             };
             // A whole copy is preferred, since it displaces the incomplete ones.
@@ -160,6 +177,11 @@ impl StagedCopies {
             extent.byte_count() - absent_bytes.sum::<u64>()
         };
         self.segments.iter().map(count).sum()
+    }
+
+    pub(super) fn list_segments(&self) -> RangeSet {
+        let ids = self.segments.iter().map(|it| u64::from(it.record.id));
+        ids.map(|id| id..id + 1).collect()
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -262,10 +284,11 @@ pub(super) fn check_free_space(
     directory: &Path,
     content: &'static str,
     required_bytes: u64,
+    max_reserved_bytes: u64,
 ) -> Result<(), HolderError> {
     let status = rustix::fs::statvfs(directory).map_err(std::io::Error::from);
     let status = status.context("access", directory)?;
-    let reserved_bytes = (status.f_blocks * status.f_frsize / 20).min(MAX_RESERVED_BYTES);
+    let reserved_bytes = (status.f_blocks * status.f_frsize / 20).min(max_reserved_bytes);
     let available_bytes = (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes);
     // Some FUSE file systems report no size.
     if status.f_blocks == 0 || required_bytes <= available_bytes {

@@ -222,6 +222,18 @@ impl HolderStore {
         ids.map(|id| id..id + 1).collect()
     }
 
+    /// Returns each segment of which the node has a copy, with its size, in the order of their IDs.
+    pub fn list_segment_sizes(&self) -> Vec<(VersionId, cep_layout::SegmentId, u64)> {
+        let versions = Vec::from_iter(self.versions.read().clone());
+        let mut sizes = Vec::from_iter(versions.iter().flat_map(|(id, held)| {
+            let copies = held.segments.values();
+            copies.map(|copy| (*id, copy.bound.id, copy.bound.extent.byte_count()))
+        }));
+        sizes.sort_unstable();
+        sizes.dedup();
+        sizes
+    }
+
     /// Returns the versions that the node serves.
     pub fn list_held_versions(&self) -> Vec<VersionId> {
         self.versions.read().keys().copied().collect()

@@ -5,6 +5,7 @@ mod merge;
 mod release;
 mod reload;
 mod removal;
+mod surplus;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -15,6 +16,7 @@ use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
 use cep_messages::publication::{
     ChainEnd, LayoutHash, PartIndex, PartPage, PublicationId, PublicationState,
 };
+use cep_messages::repair::PinnedBinding;
 use rayon::prelude::*;
 
 use self::index_check::CheckedBindings;
@@ -48,6 +50,7 @@ pub struct HolderWriter {
     store: Arc<HolderStore>,
     checked_bindings: BTreeMap<VersionId, CheckedBindings>,
     orphans: Orphans,
+    prepared_deletion: Option<surplus::PreparedDeletion>,
     /// The parts of the versions that are being sealed. A [`PartIndex`] refers to this table.
     tables: BTreeMap<VersionId, PartTable>,
     /// The versions with publications of an earlier process. A power loss since then may have kept a
@@ -62,6 +65,7 @@ impl HolderWriter {
             store,
             checked_bindings: BTreeMap::new(),
             orphans: Orphans::new(),
+            prepared_deletion: None,
             tables: BTreeMap::new(),
             inherited_versions,
         }
@@ -403,10 +407,12 @@ impl HolderWriter {
         &mut self,
         info: &VersionInfo,
         mut staged: StagedCopies,
-    ) -> Result<(), HolderError> {
+    ) -> Result<Option<PinnedBinding>, HolderError> {
         if staged.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
+        let segments = staged.list_segments();
+        self.cancel_deletion(info.id, &segments);
         let mut version = self.prepare_version(info)?;
         let (number, trees_path) = version.allocate_binding()?;
         let create_binding = |segments| Binding {
@@ -418,11 +424,12 @@ impl HolderWriter {
             .and_then(|segments| version.commit_binding(number, create_binding(segments)))
             .inspect_err(|_| version.remove_binding_files(number))?;
         self.store.set_version(info.id, Some(version));
-        Ok(())
+        Ok(Some(PinnedBinding { number, segments }))
     }
 
     /// Stops serving `version`.
     fn close_version(&mut self, version: VersionId) {
+        self.cancel_deletion(version, &(0..u64::MAX).into());
         self.checked_bindings.remove(&version);
         self.tables.remove(&version);
         self.store.set_version(version, None);

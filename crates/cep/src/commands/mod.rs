@@ -5,6 +5,7 @@ mod cancel;
 mod cluster;
 mod completions;
 mod credential;
+mod dataset;
 mod demo;
 mod drain;
 mod file_tree;
@@ -63,6 +64,8 @@ enum Command {
     Publish(publish::Arguments),
     Seal(seal::Arguments),
     Rm(rm::Arguments),
+    #[command(subcommand)]
+    Dataset(dataset::Arguments),
     Replicate(replicate::Arguments),
     Scrub(scrub::Arguments),
     Status(status::Arguments),
@@ -134,6 +137,7 @@ impl Cli {
             Command::Publish(arguments) => return run_client(publish::run(arguments, config)),
             Command::Seal(arguments) => run_client(seal::run(arguments, config)),
             Command::Rm(arguments) => run_client(rm::run(arguments, config)),
+            Command::Dataset(arguments) => run_client(dataset::run(arguments, config)),
             Command::Replicate(arguments) => run_client(replicate::run(arguments, config)),
             Command::Scrub(arguments) => run_client(scrub::run(arguments, config)),
             Command::Status(arguments) => run_client(status::run(arguments, config)),

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use cep_node::{CacheOptions, NodeOptions};
+use anyhow::{Context, Result};
+use cep_node::{CacheOptions, NodeOptions, ScrubOptions};
 use clap::builder::BoolishValueParser;
 
 use crate::arguments::{
@@ -29,6 +29,12 @@ pub struct Arguments {
     /// Count copies in memory, such as on tmpfs, as if a reboot kept them
     #[arg(long, env = "CEP_TRUST_VOLATILE_STORAGE", value_parser = BoolishValueParser::new())]
     trust_volatile_storage: bool,
+    /// Hash all stored bytes once in this time, to find damage that no reader has met; 0 turns that off
+    #[arg(long, value_name = "DURATION", default_value = "30days", value_parser = parse_duration)]
+    scrub_interval: Duration,
+    /// The most that this scrub reads per second, even if it then takes longer
+    #[arg(long, value_name = "RATE", default_value = "50MB", value_parser = parse_scrub_limit)]
+    scrub_limit: u64,
     /// Disk space for other nodes' hot data; 0 turns the cache off [default: a tenth of the free
     /// space, at most 64GiB]
     #[arg(long, value_name = "SIZE", env = "CEP_CACHE_SIZE", value_parser = parse_optional_size)]
@@ -41,6 +47,11 @@ pub struct Arguments {
     cache_memory: Option<OptionalSize>,
     #[command(flatten)]
     peer: PeerArguments,
+}
+
+fn parse_scrub_limit(text: &str) -> Result<u64> {
+    (parse_optional_size(text)?.filter(|&rate| rate > 0))
+        .context("it must exceed 0; --scrub-interval 0 turns the scrub off")
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
@@ -58,6 +69,10 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
                 .flatten()
                 .unwrap_or(DEFAULT_CACHE_MEMORY_BYTES),
         },
+        scrub: (!arguments.scrub_interval.is_zero()).then_some(ScrubOptions {
+            interval: arguments.scrub_interval,
+            max_bytes_per_s: arguments.scrub_limit,
+        }),
         peer,
         peer_settings: arguments.peer.get_settings(),
     };

@@ -71,6 +71,8 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "unavailable_bytes": version.availability.map(|bytes| bytes.unavailable_bytes),
             "volatile_bytes": version.availability.map(|bytes| bytes.volatile_bytes),
             "unknown_bytes": version.availability.map(|bytes| bytes.unknown_bytes),
+            "target_copies": version.target_copy_count,
+            "below_target_bytes": version.below_target_bytes,
             "lost_ranges": version.lost_ranges,
         })
     });
@@ -85,6 +87,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
         "nodes": is_known.then(|| Value::from_iter(nodes)),
         "versions": is_known.then(|| Value::from_iter(versions)),
         "request_counts": is_known.then(|| Value::from_iter(request_counts)),
+        "repair": overview.repair,
         "total_progress": overview.total_progress,
         "ended_requests": is_known.then(|| Value::from_iter(overview.ended_requests.iter().map(requests::convert_to_json))),
         "oldest_requests": is_known.then(|| Value::from_iter(overview.oldest_requests.iter().map(requests::convert_to_json))),
@@ -117,11 +120,31 @@ fn format_status(status: &ClusterStatus) -> String {
             overview.versions.iter().map(format_version),
         ));
         sections.extend(overview.versions.iter().flat_map(format_warnings));
+        sections.extend(describe_repair(overview));
         sections.push(format_request_section(overview));
     } else {
         sections.push("Nodes, versions and requests: unknown".to_owned());
     }
     sections.join("\n\n")
+}
+
+fn describe_repair(overview: &Overview) -> impl Iterator<Item = String> {
+    let deficits = overview.versions.iter().filter_map(|version| {
+        let byte_count = version.below_target_bytes.filter(|&count| count > 0)?;
+        Some(format!(
+            "{}: {} have fewer than {} copies",
+            version.name,
+            format_bytes(byte_count),
+            version.target_copy_count?
+        ))
+    });
+    let suspended_count = overview.repair.map(|repair| repair.suspended_node_count);
+    deficits.chain(suspended_count.filter(|&count| count > 0).map(|count| {
+        format!(
+            "Repair is suspended for {count} nodes that have failed together. Start them, or run \
+             `cep forget-node` for those that will not return"
+        )
+    }))
 }
 
 fn describe_leader(status: &ClusterStatus) -> String {

@@ -1,6 +1,7 @@
 //! `cep drain`, `cep replicate`, `cep scrub`, `cep ls --node`, and the removal of pinned copies.
 
 mod counted_copies;
+mod repair;
 mod restored_catalog;
 
 use std::fs;

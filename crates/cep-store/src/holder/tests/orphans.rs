@@ -37,8 +37,11 @@ fn pin_file(fixture: &mut Fixture, sealed: &Sealed) {
     let staged = store.stage_copies(
         (),
         &records,
-        &[NodeId(1)],
-        &segments,
+        &crate::holder::PinOptions {
+            sources: vec![NodeId(1)],
+            shared_segments: segments,
+            is_repair: false,
+        },
         create_fetcher,
         &written_bytes,
     );

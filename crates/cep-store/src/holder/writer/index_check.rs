@@ -29,13 +29,15 @@ const MAX_RECORDED_RUN_COUNT: usize = 16;
 pub(super) type CheckedBindings = BTreeMap<RunId, BTreeSet<u64>>;
 
 impl HolderWriter {
-    /// Makes sure that the disk has intact indexes of the node's copies of `segments`.
+    /// Makes sure that the disk has intact indexes of the node's copies of `segments`, and that no
+    /// deletion that is under way removes them.
     pub fn repair_indexes(
         &mut self,
         version: VersionId,
         segments: &RangeSet,
         run: RunId,
     ) -> Result<(), HolderError> {
+        self.cancel_deletion(version, segments);
         let Some(held) = self.store.get_version(version) else {
             return Ok(());
         };

@@ -1,0 +1,153 @@
+//! The replicated state of automatic repair: the settings of datasets, and the copies that it may delete.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_layout::{NodeId, RangeSet, VersionId, validate_dataset_name};
+use cep_messages::catalog::CatalogReply;
+use cep_messages::repair::{
+    DatasetSettings, MAX_COPY_COUNT, MIN_REPAIR_DELAY, PinnedBinding, RepairCommand, RepairCopy,
+    SettingsChange,
+};
+use cep_messages::session::CallError;
+use serde::{Deserialize, Serialize};
+
+use super::Catalog;
+
+/// The limit of the datasets with other settings than the defaults, which fit into one reply.
+const MAX_DATASET_COUNT: usize = 8192;
+
+/// The segments of each binding of one version that repair has made, by node and number.
+pub type RepairCopies = BTreeMap<(NodeId, u64), Arc<RangeSet>>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RepairState {
+    pub settings: Arc<BTreeMap<String, DatasetSettings>>,
+    pub dead_times: BTreeMap<NodeId, Duration>,
+    /// The number of released copies. Evidence from before the last one justifies no other.
+    pub deletion_count: u64,
+    copies: BTreeMap<VersionId, Arc<RepairCopies>>,
+}
+
+impl RepairState {
+    pub fn get_settings(&self, dataset: &str) -> DatasetSettings {
+        self.settings.get(dataset).copied().unwrap_or_default()
+    }
+
+    pub fn get_copies(&self, version: VersionId) -> Option<&Arc<RepairCopies>> {
+        self.copies.get(&version)
+    }
+
+    /// Forgets the copies of `segments`, which no version uses any more.
+    pub(super) fn forget_segments(&mut self, version: VersionId, segments: &RangeSet) {
+        if let Some(mut copies) = self.copies.remove(&version) {
+            Arc::make_mut(&mut copies).retain(|_, held| {
+                *held = Arc::new(held.subtract(segments));
+                !held.is_empty()
+            });
+            self.copies.extend((!copies.is_empty()).then_some((version, copies)));
+        }
+    }
+
+    fn has_copy(&self, copy: &RepairCopy) -> bool {
+        let key = (copy.node, copy.binding.number);
+        let segments = self.get_copies(copy.version).and_then(|all| all.get(&key));
+        segments.is_some_and(|segments| **segments == copy.binding.segments)
+    }
+
+    fn change_settings(
+        &mut self,
+        dataset: &str,
+        change: SettingsChange,
+    ) -> Result<DatasetSettings, String> {
+        validate_dataset_name(dataset).map_err(|error| error.to_string())?;
+        let previous = self.get_settings(dataset);
+        let settings = DatasetSettings {
+            copy_count: change.copy_count.unwrap_or(previous.copy_count),
+            repair_delay: change.repair_delay.unwrap_or(previous.repair_delay),
+        };
+        if let Some(count) = settings.copy_count
+            && !(1..=MAX_COPY_COUNT).contains(&count)
+        {
+            return Err(format!(
+                "--copies is {count}, but must be from 1 to {MAX_COPY_COUNT}, or none"
+            ));
+        }
+        if settings.repair_delay < MIN_REPAIR_DELAY {
+            return Err(format!(
+                "--repair-after is {:?}, but must be at least {MIN_REPAIR_DELAY:?}",
+                settings.repair_delay
+            ));
+        }
+        let all_settings = Arc::make_mut(&mut self.settings);
+        if settings == DatasetSettings::default() {
+            all_settings.remove(dataset);
+        } else if all_settings.len() < MAX_DATASET_COUNT || all_settings.contains_key(dataset) {
+            all_settings.insert(dataset.to_owned(), settings);
+        } else {
+            return Err(format!(
+                "the cluster has settings for the maximum of {MAX_DATASET_COUNT} datasets"
+            ));
+        }
+        Ok(settings)
+    }
+}
+
+impl Catalog {
+    pub fn get_repair_state(&self) -> &RepairState {
+        &self.repair
+    }
+
+    pub(super) fn apply_repair_command(
+        &mut self,
+        command: RepairCommand,
+    ) -> Result<CatalogReply, CallError> {
+        match command {
+            RepairCommand::ChangeSettings { dataset, change } => {
+                let settings = self.repair.change_settings(&dataset, change);
+                let settings = settings.map_err(CallError::Invalid)?;
+                return Ok(CatalogReply::Datasets([(dataset, settings)].into()));
+            }
+            RepairCommand::SetDeadTimes(dead_times) => self.repair.dead_times = dead_times,
+            RepairCommand::RecordCopy(copy) => {
+                let PinnedBinding { number, segments } = copy.binding;
+                let segments = segments.subtract(&self.require_sealed(copy.version)?.unused_segments);
+                let copies = self.repair.copies.entry(copy.version).or_default();
+                Arc::make_mut(copies).insert((copy.node, number), Arc::new(segments));
+            }
+            RepairCommand::ReleaseCopy {
+                copy,
+                witnesses,
+                copy_count,
+                deletion_count,
+            } => {
+                let dataset = self.require_sealed(copy.version)?.info.name.get_dataset();
+                let target = self.repair.get_settings(dataset).copy_count;
+                let is_valid =
+                    |&witness: &NodeId| witness != copy.node && self.get_drain(witness).is_none();
+                if !(self.repair.has_copy(&copy)
+                    && deletion_count == self.repair.deletion_count
+                    && target.is_some_and(|target| target <= copy_count)
+                    && witnesses.len() >= copy_count as usize
+                    && witnesses.iter().all(is_valid))
+                {
+                    return Err(CallError::Retry(format!(
+                        "the checks for the deletion of binding {} on node {} are outdated",
+                        copy.binding.number, copy.node
+                    )));
+                }
+                self.remove_pinned_copies(copy.version, copy.node, &copy.binding.segments)?;
+                self.repair.deletion_count += 1;
+            }
+            RepairCommand::ForgetCopy(copy) => {
+                if self.repair.has_copy(&copy)
+                    && let Some(copies) = self.repair.copies.get_mut(&copy.version)
+                {
+                    Arc::make_mut(copies).remove(&(copy.node, copy.binding.number));
+                }
+            }
+        }
+        Ok(CatalogReply::Done)
+    }
+}

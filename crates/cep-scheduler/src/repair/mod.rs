@@ -1,0 +1,125 @@
+//! The leader's loop of automatic repair: it surveys the versions that have a target, and starts jobs.
+
+mod jobs;
+mod queue;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::repair::{DeadTimes, NodeState, Survey};
+use cep_core::replication::NodeEntries;
+use cep_core::status::{Announcements, list_changed_versions};
+use cep_layout::NodeId;
+use cep_messages::admin::ATTACHMENT_PERIOD;
+use cep_messages::repair::{RepairCommand, RepairStatus};
+use cep_messages::session::CallError;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::catalog::{CatalogService, run_blocking};
+use crate::raft::RaftHandle;
+use jobs::Context;
+use queue::Queue;
+
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// While the queue has work, surveys take at most one part in this many of the time.
+const SURVEY_TIME_DIVISOR: u32 = 10;
+
+/// The registered nodes, and what the live ones have announced.
+pub(crate) type NodeView = (NodeEntries, Announcements);
+
+/// Repairs whenever this replica leads. `observe_nodes` reads the nodes linearizably.
+pub(crate) async fn repair_forever(
+    raft: &RaftHandle,
+    catalog: &CatalogService,
+    status: &Arc<Mutex<RepairStatus>>,
+    observe_nodes: impl AsyncFn() -> Result<NodeView, CallError>,
+) -> Infallible {
+    loop {
+        sleep(SURVEY_INTERVAL).await;
+        if raft.get_leadership().is_serving
+            && raft.get_role_duration() >= ATTACHMENT_PERIOD
+            && !list_delays(raft).is_empty()
+        {
+            let context = Context::new(raft.clone(), catalog.clone(), status.clone());
+            let result = raft.run_while_serving(run_repair(context, &observe_nodes));
+            if let Err(error) = result.await {
+                tracing::debug!("automatic repair has stopped: {error}");
+            }
+            status.lock().suspended_node_count = 0;
+        }
+    }
+}
+
+/// Returns the repair delays of the datasets with a target.
+fn list_delays(raft: &RaftHandle) -> BTreeSet<Duration> {
+    let settings = raft.read(|state| state.catalog.get_repair_state().settings.clone());
+    let selected = settings.values().filter(|it| it.copy_count.is_some());
+    selected.map(|settings| settings.repair_delay).collect()
+}
+
+/// Runs until no dataset has a target, and the last job has ended.
+async fn run_repair(
+    context: Arc<Context>,
+    observe_nodes: &impl AsyncFn() -> Result<NodeView, CallError>,
+) -> Result<(), CallError> {
+    let raft = &context.raft;
+    let read_dead_times = || raft.read(|state| state.catalog.get_repair_state().dead_times.clone());
+    let mut dead_times = DeadTimes::new(read_dead_times());
+    let (mut queue, mut previous_announcements) = (Queue::new(context.clone()), Arc::default());
+    let (mut counted_at, mut next_survey_at) = (Instant::now(), Instant::now());
+    loop {
+        let (nodes, announcements) = observe_nodes().await?;
+        let (delays, now) = (list_delays(raft), Instant::now());
+        let kept = nodes.iter().filter(|(_, entry)| entry.drain.is_none());
+        let dead = kept.clone().filter(|(_, entry)| !entry.is_alive());
+        // A pause of this process is no evidence about the nodes.
+        let elapsed = (now - std::mem::replace(&mut counted_at, now)).min(4 * SURVEY_INTERVAL);
+        let dead_nodes = dead.map(|(&node, _)| node).collect();
+        let suspended_count = dead_times.advance(elapsed, &dead_nodes, kept.count(), &delays);
+        context.status.lock().suspended_node_count = suspended_count as u64;
+        let stored = dead_times.round_for_storage(&delays);
+        if stored != read_dead_times() {
+            (context.propose(RepairCommand::SetDeadTimes(stored))).await?;
+        }
+        if delays.is_empty() && queue.is_idle() {
+            return Ok(());
+        }
+        let states = BTreeMap::from_iter(
+            (delays.iter()).map(|&delay| (delay, classify_nodes(&nodes, &dead_times, delay))),
+        );
+        context.set_nodes(nodes);
+        queue.select_versions(&states);
+
+        if now >= next_survey_at || !queue.has_pending_deficits() {
+            let announcements = Arc::new(announcements);
+            let previous = std::mem::replace(&mut previous_announcements, announcements.clone());
+            let changed = list_changed_versions(&previous, &announcements);
+            let surveys = queue.create_surveys(&announcements, &changed);
+            let evaluate = |survey: &Survey| (survey.sealed.info.id, survey.evaluate());
+            let findings = run_blocking(move || surveys.iter().map(evaluate).collect());
+            queue.set_findings(findings.await);
+            next_survey_at = now + SURVEY_TIME_DIVISOR * now.elapsed();
+        }
+        let _ = timeout_at(Instant::now() + SURVEY_INTERVAL, queue.run_jobs()).await;
+    }
+}
+
+fn classify_nodes(
+    nodes: &NodeEntries,
+    dead_times: &DeadTimes,
+    delay: Duration,
+) -> Arc<BTreeMap<NodeId, NodeState>> {
+    let states = nodes.iter().map(|(&node, entry)| {
+        let state = match (entry.is_alive(), entry.drain) {
+            (true, None) => NodeState::Alive,
+            (true, Some(_)) => NodeState::Draining,
+            (false, None) if dead_times.get_time(node) < delay => NodeState::Awaited,
+            (false, _) => NodeState::Lost,
+        };
+        (node, state)
+    });
+    Arc::new(states.collect())
+}

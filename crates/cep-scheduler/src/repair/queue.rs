@@ -1,0 +1,252 @@
+//! The pending and running jobs of automatic repair, and when each version is surveyed again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cep_core::catalog::{RepairCopies, SealedVersion};
+use cep_core::repair::{Deficit, Findings, NodeState, Survey};
+use cep_core::status::Announcements;
+use cep_layout::{NodeId, RangeSet, VersionId};
+use cep_messages::repair::RepairCopy;
+use rand::seq::SliceRandom;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::jobs::{Context, Target};
+
+/// The copies that one node sends at a time. With two, it sends while one target syncs.
+const MAX_JOBS_PER_SOURCE: usize = 2;
+/// The bounds of the time until segments are examined again after a job that has changed nothing.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
+
+type NodeStates = Arc<BTreeMap<NodeId, NodeState>>;
+
+/// A version with a target.
+struct Version {
+    sealed: SealedVersion,
+    repair_copies: Arc<RepairCopies>,
+    target: Target,
+    needs_survey: bool,
+    /// The segments that are skipped until `retry_at`.
+    deferred_segments: RangeSet,
+    retry_at: Option<Instant>,
+    retry_delay: Duration,
+}
+
+struct RunningJob {
+    version: VersionId,
+    segments: RangeSet,
+    /// The preferred source of a new copy. A deletion has none.
+    source: Option<NodeId>,
+}
+
+pub(super) struct Queue {
+    context: Arc<Context>,
+    versions: BTreeMap<VersionId, Version>,
+    /// Those with the fewest copies come first.
+    deficits: Vec<(VersionId, Deficit)>,
+    surplus_copies: Vec<RepairCopy>,
+    running: BTreeMap<tokio::task::Id, RunningJob>,
+    /// Each returns whether it has added or deleted a copy.
+    tasks: JoinSet<bool>,
+}
+
+impl Queue {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            versions: BTreeMap::new(),
+            deficits: Vec::new(),
+            surplus_copies: Vec::new(),
+            running: BTreeMap::new(),
+            tasks: JoinSet::new(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    pub fn has_pending_deficits(&self) -> bool {
+        !self.deficits.is_empty()
+    }
+
+    /// Follows the catalog. `states` has the nodes for each repair delay.
+    pub fn select_versions(&mut self, states: &BTreeMap<Duration, NodeStates>) {
+        let selected = self.context.raft.read(|state| {
+            let repair = state.catalog.get_repair_state();
+            Vec::from_iter(state.catalog.iter_sealed().filter_map(|sealed| {
+                let settings = repair.get_settings(sealed.info.name.get_dataset());
+                let target = Target {
+                    copy_count: settings.copy_count?,
+                    nodes: states.get(&settings.repair_delay)?.clone(),
+                };
+                let copies = repair.get_copies(sealed.info.id).cloned();
+                Some((sealed.clone(), copies, target))
+            }))
+        });
+        let mut previous_versions = std::mem::take(&mut self.versions);
+        // Comparing the nodes once for each version would take too long.
+        let mut comparisons = BTreeMap::new();
+        for (sealed, copies, target) in selected {
+            let previous = previous_versions
+                .remove(&sealed.info.id)
+                .filter(|previous| {
+                    let nodes = [&previous.target.nodes, &target.nodes];
+                    let comparison =
+                        comparisons.entry(nodes.map(|nodes| Arc::as_ptr(nodes).addr()));
+                    previous.target.copy_count == target.copy_count
+                        && *comparison.or_insert_with(|| nodes[0] == nodes[1])
+                });
+            let id = sealed.info.id;
+            let version = match previous {
+                Some(previous) => Version {
+                    needs_survey: previous.needs_survey
+                        || !Arc::ptr_eq(&previous.sealed.placement, &sealed.placement),
+                    sealed,
+                    repair_copies: copies.unwrap_or_default(),
+                    target,
+                    ..previous
+                },
+                None => Version {
+                    sealed,
+                    repair_copies: copies.unwrap_or_default(),
+                    target,
+                    needs_survey: true,
+                    deferred_segments: RangeSet::new(),
+                    retry_at: None,
+                    retry_delay: MIN_RETRY_DELAY,
+                },
+            };
+            self.versions.insert(id, version);
+        }
+        (self.deficits).retain(|(id, _)| self.versions.contains_key(id));
+        (self.surplus_copies).retain(|copy| self.versions.contains_key(&copy.version));
+    }
+
+    /// Returns the surveys that are due. The announcements of `changed` differ from the last call's.
+    pub fn create_surveys(
+        &mut self,
+        announcements: &Arc<Announcements>,
+        changed: &BTreeSet<VersionId>,
+    ) -> Vec<Survey> {
+        let (now, mut surveys) = (Instant::now(), Vec::new());
+        for (id, version) in &mut self.versions {
+            let is_due = version.retry_at.take_if(|time| *time <= now).is_some();
+            if is_due {
+                version.deferred_segments = RangeSet::new();
+            }
+            if std::mem::take(&mut version.needs_survey) || is_due || changed.contains(id) {
+                let jobs = self.running.values().filter(|job| job.version == *id);
+                let running = RangeSet::from_iter(jobs.flat_map(|job| job.segments.iter()));
+                surveys.push(Survey {
+                    sealed: version.sealed.clone(),
+                    copy_count: version.target.copy_count,
+                    nodes: version.target.nodes.clone(),
+                    announcements: announcements.clone(),
+                    repair_copies: version.repair_copies.clone(),
+                    excluded_segments: running.union(&version.deferred_segments),
+                });
+            }
+        }
+        surveys
+    }
+
+    /// Replaces the pending jobs of the versions in `findings`.
+    pub fn set_findings(&mut self, findings: BTreeMap<VersionId, Findings>) {
+        (self.deficits).retain(|(id, _)| !findings.contains_key(id));
+        (self.surplus_copies).retain(|copy| !findings.contains_key(&copy.version));
+        for (id, findings) in findings {
+            let deficits = findings.deficits.into_iter();
+            self.deficits.extend(deficits.map(|deficit| (id, deficit)));
+            self.surplus_copies.extend(findings.surplus_copies);
+        }
+        self.deficits.shuffle(&mut rand::rng());
+        (self.deficits).sort_by_key(|(_, deficit)| deficit.copy_count);
+    }
+
+    /// Starts jobs as others end. Cancel-safe.
+    pub async fn run_jobs(&mut self) -> Infallible {
+        loop {
+            self.start_jobs();
+            let Some(result) = self.tasks.join_next_with_id().await else {
+                return std::future::pending().await;
+            };
+            let (id, has_progress) = result.unwrap_or_else(|error| (error.id(), false));
+            if let Some(job) = self.running.remove(&id)
+                && let Some(version) = self.versions.get_mut(&job.version)
+            {
+                version.record_result(&job.segments, has_progress);
+            }
+        }
+    }
+
+    fn start_jobs(&mut self) {
+        let mut job_counts = BTreeMap::<NodeId, usize>::new();
+        for source in self.running.values().filter_map(|job| job.source) {
+            *job_counts.entry(source).or_default() += 1;
+        }
+        for (id, deficit) in std::mem::take(&mut self.deficits) {
+            let target = &self.versions[&id].target;
+            let holders = deficit.batch.holders.iter().copied();
+            let count_jobs = |node: &NodeId| job_counts.get(node).copied().unwrap_or(0);
+            let sources = holders.filter(|&node| target.is_source(node));
+            match sources.min_by_key(count_jobs) {
+                None => {}
+                Some(source) if count_jobs(&source) >= MAX_JOBS_PER_SOURCE => {
+                    self.deficits.push((id, deficit));
+                }
+                Some(source) => {
+                    *job_counts.entry(source).or_default() += 1;
+                    let segments = deficit.batch.segments.clone();
+                    let job =
+                        (self.context.clone()).add_copy(id, target.clone(), deficit.batch, source);
+                    self.spawn_job(id, segments, Some(source), job);
+                }
+            }
+        }
+        // A deletion invalidates the checks of any other, and its own would compete with the copies.
+        if self.deficits.is_empty()
+            && self.running.values().all(|job| job.source.is_some())
+            && let Some(copy) = self.surplus_copies.pop()
+        {
+            let (id, segments) = (copy.version, copy.binding.segments.clone());
+            let copy_count = self.versions[&id].target.copy_count;
+            let job = self.context.clone().delete_copy(copy, copy_count);
+            self.spawn_job(id, segments, None, job);
+        }
+    }
+
+    fn spawn_job(
+        &mut self,
+        version: VersionId,
+        segments: RangeSet,
+        source: Option<NodeId>,
+        job: impl Future<Output = bool> + Send + 'static,
+    ) {
+        let running = RunningJob {
+            version,
+            segments,
+            source,
+        };
+        self.running.insert(self.tasks.spawn(job).id(), running);
+    }
+}
+
+impl Version {
+    fn record_result(&mut self, segments: &RangeSet, has_progress: bool) {
+        self.needs_survey = true;
+        if has_progress {
+            self.retry_delay = MIN_RETRY_DELAY;
+            return;
+        }
+        self.deferred_segments = self.deferred_segments.union(segments);
+        if self.retry_at.is_none() {
+            self.retry_at = Some(Instant::now() + self.retry_delay);
+            self.retry_delay = (2 * self.retry_delay).min(MAX_RETRY_DELAY);
+        }
+    }
+}

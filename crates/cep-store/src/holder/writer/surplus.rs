@@ -1,0 +1,71 @@
+//! The deletion of a surplus binding of pinned copies.
+//!
+//! The leader prepares it, commits it, and then orders it. The order is void if another run has
+//! examined one of its segments since the preparation, because that run may count on the copy.
+
+use cep_layout::{RangeSet, VersionId};
+use cep_messages::replication::RunId;
+
+use super::HolderWriter;
+use crate::holder::error::HolderError;
+use crate::holder::version::HeldVersion;
+
+pub(super) struct PreparedDeletion {
+    version: VersionId,
+    segments: RangeSet,
+    run: RunId,
+}
+
+impl HolderWriter {
+    /// Allows `run` to delete copies of `segments`, in place of any earlier run.
+    pub fn prepare_deletion(&mut self, version: VersionId, segments: RangeSet, run: RunId) {
+        self.prepared_deletion = Some(PreparedDeletion {
+            version,
+            segments,
+            run,
+        });
+    }
+
+    /// Voids the prepared deletion if it has any of `segments`.
+    pub(super) fn cancel_deletion(&mut self, version: VersionId, segments: &RangeSet) {
+        (self.prepared_deletion).take_if(|prepared| {
+            prepared.version == version && prepared.segments.intersects(segments)
+        });
+    }
+
+    /// Deletes the binding `number` if it has only pinned copies of the segments that `run` has
+    /// prepared. Returns their size.
+    pub fn delete_binding(
+        &mut self,
+        version: VersionId,
+        number: u64,
+        run: RunId,
+    ) -> Result<u64, HolderError> {
+        let prepared = (self.prepared_deletion)
+            .take_if(|prepared| (prepared.version, prepared.run) == (version, run))
+            .ok_or_else(|| {
+                HolderError::Invalid(format!(
+                    "binding {number} has been checked or reloaded since its deletion was prepared"
+                ))
+            })?;
+        let Some(held) = self.store.get_version(version) else {
+            return Ok(0);
+        };
+        let copies = held.segments.values();
+        let copies = Vec::from_iter(copies.filter(|copy| copy.binding_number == number));
+        let is_deletable = (copies.iter())
+            .all(|copy| copy.is_pinned() && prepared.segments.contains(copy.bound.id.into()));
+        if copies.is_empty() || !is_deletable {
+            return Ok(0);
+        }
+        let mut remaining = HeldVersion::clone(&held);
+        (remaining.segments).retain(|_, copy| copy.binding_number != number);
+        remaining.binding_numbers.remove(&number);
+        // A later binding may get this number, and must not get its damage.
+        remaining.save_health()?;
+        self.store.set_version(version, Some(remaining));
+        held.remove_binding_files(number);
+        let sizes = copies.iter().map(|copy| copy.bound.extent.byte_count());
+        Ok(sizes.sum())
+    }
+}
