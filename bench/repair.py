@@ -11,7 +11,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
 FILE_BYTES = 4 << 20
 REPAIR_DELAY_S = 2
@@ -30,9 +29,6 @@ class Cluster:
         command = [str(argument) for argument in (self.binary, *arguments)]
         return subprocess.check_output(command, env=os.environ | variables, stderr=subprocess.PIPE)
 
-    def read_json(self, *arguments: object) -> Any:
-        return json.loads(self.run_command(*arguments, "--json"))
-
     def start_processes(self) -> None:
         rate = str(self.bytes_per_s)
         options = ["--nodes", self.node_count, "--upload-limit", rate]
@@ -48,7 +44,7 @@ class Cluster:
     def wait_for_deficit(self, has_deficit: bool) -> int:
         """Returns the bytes below the target, once there are some or none."""
         while True:
-            versions = self.read_json("status")["versions"]
+            versions = json.loads(self.run_command("status", "--json"))["versions"]
             byte_count: int | None = versions[0]["below_target_bytes"] if versions else None
             if byte_count is not None and (byte_count > 0) == has_deficit:
                 return byte_count
@@ -73,7 +69,7 @@ class Cluster:
                 list(executor.map(download_directory, range(self.node_count)))
             duration = time.monotonic() - start
             for name, content in contents.items():
-                assert Path(directory, name.split("/")[0], name).read_bytes() == content, name
+                assert Path(directory, name).read_bytes() == content, name
             return duration
 
 
