@@ -44,8 +44,9 @@ impl Target {
 /// What the jobs have asked a node to store.
 #[derive(Default)]
 struct NodeUsage {
-    running_bytes: u64,
-    stored_bytes: u64,
+    running_count: u64,
+    /// The number of jobs with each source.
+    source_counts: BTreeMap<NodeId, u64>,
     failed_at: Option<Instant>,
 }
 
@@ -135,10 +136,10 @@ impl Context {
         let keys = copies.find_underreplicated(&nodes, copy_count);
         let keys = keys.subtract(&copies.find_unverified());
 
-        let (byte_count, mut tried_nodes) = (copies.batch.byte_count, BTreeSet::new());
+        let mut tried_nodes = BTreeSet::new();
         while !keys.is_empty()
             && tried_nodes.len() < MAX_ATTEMPT_COUNT
-            && let Some(node) = self.reserve_target(&copies, &nodes, &keys, &tried_nodes)
+            && let Some(node) = self.reserve_target(&copies, &nodes, &keys, source, &tried_nodes)
         {
             tried_nodes.insert(node);
             let shared_keys = copies.find_shared_keys(&nodes, node).intersect(&keys);
@@ -154,10 +155,9 @@ impl Context {
                 .await;
             let mut usage = self.usage.lock();
             let usage = usage.entry(node).or_default();
-            usage.running_bytes -= byte_count;
+            usage.running_count -= 1;
             match result {
                 Ok(report) if !report.has_failed_download() => {
-                    usage.stored_bytes += report.copied_bytes;
                     return report.copied_bytes > 0 && !report.missing_keys.intersects(&keys);
                 }
                 Ok(_) => tracing::warn!(%node, "cannot repair: the node reaches no source"),
@@ -169,33 +169,39 @@ impl Context {
         false
     }
 
-    /// Chooses the node that stores `keys` of `copies`, and adds the batch to its running bytes.
+    /// Chooses the node that stores `keys` of `copies` from `source`, and counts its job as running.
     fn reserve_target(
         &self,
         copies: &BatchCopies,
         nodes: &NodeEntries,
         keys: &RangeSet,
+        source: NodeId,
         excluded_nodes: &BTreeSet<NodeId>,
     ) -> Option<NodeId> {
         let mut usages = self.usage.lock();
         let candidates = nodes.keys().filter(|node| !excluded_nodes.contains(node));
         let costs = candidates.filter_map(|&node| {
-            let (cost, usage) = (
-                copies.get_target_cost(nodes, node, keys)?,
-                usages.entry(node).or_default(),
-            );
+            let cost = copies.get_target_cost(nodes, node, keys)?;
+            let usage = usages.entry(node).or_default();
             let failure = usage
                 .failed_at
                 .filter(|time| time.elapsed() < FAILURE_LIFETIME);
-            let load = (
-                usage.running_bytes,
-                usage.stored_bytes,
+            // The idlest node has just finished the previous batch of `source`. If it got them all,
+            // it alone would have to send them when `source` dies.
+            let load = usage.running_count + usage.source_counts.get(&source).unwrap_or(&0);
+            Some((
+                failure,
+                cost,
+                load,
+                usage.running_count,
                 rand::random::<u32>(),
-            );
-            Some((failure, cost, load, node))
+                node,
+            ))
         });
         let (.., node) = costs.min()?;
-        usages.entry(node).or_default().running_bytes += copies.batch.byte_count;
+        let usage = usages.entry(node).or_default();
+        usage.running_count += 1;
+        *usage.source_counts.entry(source).or_default() += 1;
         Some(node)
     }
 
