@@ -71,6 +71,9 @@ The launchers began 4 to 11 s late, so the faults came a few seconds into the jo
 Two were not at 70 s, among them the one without its agent, which also reported unavailable ranges 7 times. No checked output was wrong. The hosts received
 about 40 MB/s each for the whole run, and waited for 56% of the time, while the new leader's thread was 56 to 93% busy. So the job took about 1.8 times as long. Why is not traced.
 
+**The next questions for many machines.** Do hosts still wait, now that the planner adapts its effort? How much of their time is the first use of pages, which this
+machine does not show? Why does throughput stay low after an election?
+
 ## What stands in the way
 
 1. **The planner's thread, even with 100 receivers.** It was at 75 to 99% throughout. A host's union is sparse, so searches probably spend their time to sample

@@ -63,10 +63,16 @@ def write_output(directory: Path, index: int, size: int) -> None:
 
 def measure_outputs(directory: Path, sizes: list[int]) -> dict[str, float]:
     """Write and sync files of `sizes`, twice: a virtual machine's first use of a page is slow."""
+    cpu_times_s = []
     for _ in range(2):
         shutil.rmtree(directory, ignore_errors=True)
         directory.mkdir()
         start_time, busy_s = time.monotonic(), read_busy_s()
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(partial(write_output, directory), range(len(sizes)), sizes))
-    return {"write_s": time.monotonic() - start_time, "write_cpu_s": read_busy_s() - busy_s}
+        cpu_times_s.append(read_busy_s() - busy_s)
+    return {
+        "write_s": time.monotonic() - start_time,
+        "write_cpu_s": cpu_times_s[1],
+        "first_write_cpu_s": cpu_times_s[0],
+    }

@@ -171,6 +171,7 @@ impl Catalog {
         }
         sealed.placement = Arc::new(sealed.placement.remove_holder(node, segments));
         self.sealed.insert(version, sealed);
+        self.derive_placement(version);
         self.record_change(version);
         Ok(())
     }

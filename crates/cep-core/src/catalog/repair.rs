@@ -46,7 +46,8 @@ impl RepairState {
                 *held = Arc::new(held.subtract(segments));
                 !held.is_empty()
             });
-            self.copies.extend((!copies.is_empty()).then_some((version, copies)));
+            self.copies
+                .extend((!copies.is_empty()).then_some((version, copies)));
         }
     }
 
@@ -112,7 +113,8 @@ impl Catalog {
             RepairCommand::SetDeadTimes(dead_times) => self.repair.dead_times = dead_times,
             RepairCommand::RecordCopy(copy) => {
                 let PinnedBinding { number, segments } = copy.binding;
-                let segments = segments.subtract(&self.require_sealed(copy.version)?.unused_segments);
+                let segments =
+                    segments.subtract(&self.require_sealed(copy.version)?.unused_segments);
                 let copies = self.repair.copies.entry(copy.version).or_default();
                 Arc::make_mut(copies).insert((copy.node, number), Arc::new(segments));
             }
