@@ -80,6 +80,19 @@ def measure_call(label: str, function: Callable[[], _Value]) -> _Value:
     return result
 
 
+def measure_patches(reader: cep.DatasetReader) -> None:
+    """Reads 1,024 patches, one by one and in batches of 64, and as many points."""
+    limits = [reader.sizes["time"], 45 - 16, 90 - 16]
+    corners = np.random.default_rng(1).integers(limits, size=(1024, 3))
+    patches = [{"time": t, "lat": slice(y, y + 16), "lon": slice(x, x + 16)} for t, y, x in corners]
+    measure_call("1,024 patches", lambda: [reader.read("v1", isel=patch) for patch in patches])
+    batches = [patches[start : start + 64] for start in range(0, len(patches), 64)]
+    measure_call("in batches", lambda: [reader.read_batch("v2", isel=item) for item in batches])
+    columns = zip(("time", "lat", "lon"), corners.T, strict=True)
+    points = {name: xr.DataArray(values, dims="point") for name, values in columns}
+    measure_call("1,024 points", lambda: reader.read("v3", isel=points))
+
+
 def measure_series(directory: Path, series: str, file_count: int, compares: bool) -> None:
     source = directory / f"{series}-{file_count}"
     if not source.exists():
@@ -90,17 +103,20 @@ def measure_series(directory: Path, series: str, file_count: int, compares: bool
         print(f"{series}, {file_count} files")
         url, path = f"cep://{cluster.publish_path(source)}/*.nc", Path(name, "reader.json.gz")
         reader = measure_call("open", lambda: cep.DatasetReader(url, config=cluster.config))
-        lazy = measure_call("dask arrays", lambda: xr.open_dataset(reader, engine="cep", chunks={}))
+        open_lazily: Callable[..., xr.Dataset] = xr.open_dataset
+        lazy = measure_call("dask arrays", lambda: open_lazily(reader, engine="cep", chunks={}))
         reader.save(path)
         print(f"  saved: {path.stat().st_size} bytes; pickled: {len(pickle.dumps(reader))} bytes")
         command = [sys.executable, "-c", LOAD_PROGRAM, str(path), str(cluster.config)]
         print("  new process:", subprocess.check_output(command, text=True).strip())
         point = {"depth": 0, "lat": 7, "lon": 9}
         values = measure_call("one point of each file", lambda: reader.read("v0", isel=point))
+        measure_patches(reader)
         if compares:
-            options = {"data_vars": "minimal", "coords": "minimal", "compat": "override"}
-            open_local = partial[xr.Dataset](xr.open_mfdataset, f"{source}/*.nc", **options)
-            local = measure_call("local open_mfdataset", open_local)
+            open_local = partial(
+                xr.open_mfdataset, data_vars="minimal", coords="minimal", compat="override"
+            )
+            local = measure_call("local open_mfdataset", lambda: open_local(f"{source}/*.nc"))
             expected = measure_call("local point", lambda: local[["v0"]].isel(point).compute())
             xr.testing.assert_identical(values, expected)
             days = {"time": slice(3, None, 97)}

@@ -1,4 +1,4 @@
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from os import PathLike
 from typing import Any, Generic, TypeAlias, TypeVar, final
 
@@ -8,6 +8,7 @@ _Pattern: TypeAlias = tuple[int, int, list[tuple[int, int]]]
 _Read: TypeAlias = tuple[str, int, int, list[_Pattern] | None]
 _Seal: TypeAlias = tuple[int, int, str]
 _Entry: TypeAlias = tuple[str, int | None]
+_Attribute: TypeAlias = tuple[bytes, list[int], list[bytes]]
 _Text: TypeAlias = str | None
 _PeerSettings: TypeAlias = tuple[_Text, _Text, bool | None, _Text, _Text, _Text, _Text]
 
@@ -17,6 +18,18 @@ def set_agent_command(program: str, program_arguments: list[str]) -> None: ...
 def run_command(arguments: list[str], program: str, program_arguments: list[str]) -> int: ...
 def log_warnings() -> None: ...
 def has_overlap(left: list[_Pattern], right: list[_Pattern]) -> bool: ...
+def scan_hdf5(
+    read: Callable[[int, int], bytes | None],
+    size: int,
+    block_bytes: int,
+    structural_names: Sequence[str],
+) -> Hdf5Scan | None: ...
+
+@final
+class Hdf5Scan:
+    def get_structure(self) -> bytes: ...
+    def get_layout(self, path: str) -> bytes | None: ...
+    def list_changes(self, old: Hdf5Scan) -> list[tuple[str, str, _Attribute, _Attribute]]: ...
 
 @final
 class Operation(Generic[_Value_co]):

@@ -39,10 +39,6 @@ class PrefetchedFile:
         """Raises `ValueError` unless the range ends within the file."""
         if not 0 <= length <= self.size - offset:
             raise ValueError(f"{length} bytes at {offset} exceed the file")
-        index, start = divmod(offset, _BLOCK_BYTES)
-        if start + length <= _BLOCK_BYTES and index in self.blocks:
-            self.used_blocks.add(index)
-            return self.blocks[index][start : start + length]
         if length == 0:
             return b""
         if self.is_blocking:
@@ -54,13 +50,28 @@ class PrefetchedFile:
         self.used_blocks.update(indexes)
         return content
 
+    def try_read(self, offset: int, length: int) -> bytes | None:
+        """Returns None where `read` raises `MissingBlocksError`."""
+        try:
+            return self.read(offset, length)
+        except MissingBlocksError:
+            return None
+
+    def get_read_unit(self) -> int:
+        """Returns the size of the aligned ranges that cost no more than a part of them."""
+        return 1 if self.is_blocking else _BLOCK_BYTES
+
     def get_cached_range(self, start: int, end: int) -> bytes | None:
         """Returns a nonempty range if all of its blocks have arrived."""
-        indexes = _list_blocks(start, end)
-        if end > self.size or not all(index in self.blocks for index in indexes):
+        index, offset = divmod(start, _BLOCK_BYTES)
+        if end > self.size or (content := self.blocks.get(index)) is None:
             return None
-        offset = start % _BLOCK_BYTES
-        return b"".join(map(self.blocks.__getitem__, indexes))[offset : offset + end - start]
+        if offset + end - start > _BLOCK_BYTES:
+            indexes = _list_blocks(start, end)
+            if not all(item in self.blocks for item in indexes):
+                return None
+            content = b"".join(map(self.blocks.__getitem__, indexes))
+        return content[offset : offset + end - start]
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self.get_cached_range(start, end) or self._file.fetch_range(start, end)

@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -15,6 +16,7 @@ from random_datasets import WRITERS, build_dataset, choose_decode_options
 from test_differential import SEEDS, assert_same
 
 import cep
+from cep import _native
 from cep._files import DatasetOptions, FileSet
 from cep._formats import netcdf4
 from cep._formats.opener import BatchOpener
@@ -179,3 +181,28 @@ def test_failed_prefetch_reads_each_file(
     monkeypatch.setattr(ClusterStorage, "try_read_many", lambda _, reads: [None] * len(reads))
     xr.testing.assert_identical(cep.read_dataset(url), expected)
     assert library_opens.call_count == 2
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_scan_of_damaged_metadata_ends_without_a_panic(tmp_path: Path, engine: str) -> None:
+    write_day(tmp_path / "a.nc", 0, engine, attribute_count=70)
+    content, generator, ranges = bytearray((tmp_path / "a.nc").read_bytes()), random.Random(1), []
+
+    def scan_structure() -> bytes:
+        def read_range(offset: int, length: int) -> bytes:
+            ranges.append(range(offset, offset + length))
+            return bytes(content[offset : offset + length])
+
+        return _native.scan_hdf5(read_range, len(content), 1, []).get_structure()
+
+    structures, metadata = {scan_structure()}, list(filter(None, ranges))
+    for _ in range(1000):
+        offset = generator.choice(generator.choice(metadata)[:160])
+        original = content[offset : offset + 2]
+        content[offset : offset + 2] = generator.choice(
+            [b"\0\0", b"\xff\xff", generator.randbytes(2)]
+        )
+        with suppress(ValueError):
+            structures.add(scan_structure())
+        content[offset : offset + 2] = original
+    assert len(structures) > 10

@@ -10,6 +10,7 @@ mod client;
 mod completion;
 mod convert;
 mod errors;
+mod hdf5;
 mod logging;
 mod operation;
 mod runtime;
@@ -25,8 +26,8 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        client::Client, completion::CompletionQueue, convert::has_overlap, logging::log_warnings,
-        operation::Operation, stream::Stream,
+        client::Client, completion::CompletionQueue, convert::has_overlap, hdf5::Hdf5Scan,
+        hdf5::scan_hdf5, logging::log_warnings, operation::Operation, stream::Stream,
     };
 
     #[pymodule_export]

@@ -24,8 +24,12 @@ UNNAMED_VARIABLE = "__values__"
 """The stored name of the variable that xarray names None."""
 
 # These relate variables to each other, or the libraries hide them.
-_STRUCTURAL_ATTRIBUTES = frozenset(
-    {*CF_RELATED_DATA, "coordinates", "CLASS", "NAME", "least_significant_digit"}
+STRUCTURAL_ATTRIBUTES = (
+    *CF_RELATED_DATA,
+    "coordinates",
+    "CLASS",
+    "NAME",
+    "least_significant_digit",
 )
 # The array, the selection and the values of this thread's `provide_values`.
 _provided: ContextVar[tuple[object, Selection, NDArray[Any]] | None] = ContextVar(
@@ -35,7 +39,7 @@ _provided: ContextVar[tuple[object, Selection, NDArray[Any]] | None] = ContextVa
 
 def is_plain_attribute(name: str) -> bool:
     """Returns whether the value of the attribute `name` affects at most its own variable."""
-    return not name.startswith("_") and name not in _STRUCTURAL_ATTRIBUTES
+    return not name.startswith("_") and name not in STRUCTURAL_ATTRIBUTES
 
 
 class ReadPlan(NamedTuple):

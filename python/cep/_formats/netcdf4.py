@@ -59,6 +59,12 @@ class _Location(NamedTuple):
     length: int
 
 
+class _StoredLayout(NamedTuple):
+    shape: tuple[int, ...]
+    chunks: tuple[int, ...] | None
+    dtype: np.dtype[Any]
+
+
 class Handle:
     """The HDF5 handle of a file, which opens on demand. An open one takes 0.6 MB."""
 
@@ -140,6 +146,13 @@ class NetCdf4Array(EncodedArray):
         return self._dataset.id.get_create_plist()
 
     @CachedProperty
+    def _stored(self) -> _StoredLayout:
+        """With it, a plan for chunks that are already located opens no handle."""
+        self._check_storage()
+        dataset = self._dataset
+        return _StoredLayout(dataset.shape, dataset.chunks, dataset.dtype)
+
+    @CachedProperty
     def _is_filtered(self) -> bool:
         return bool(self._properties.get_nfilters())
 
@@ -171,16 +184,16 @@ class NetCdf4Array(EncodedArray):
             array._handle.release()
 
     def _plan_stored_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
-        self._check_storage()
+        stored = self._stored
         stored_selections = [
             [
                 indexes[: bisect.bisect_left(indexes, length)]
-                for indexes, length in zip(selection, self._dataset.shape, strict=True)
+                for indexes, length in zip(selection, stored.shape, strict=True)
             ]
             for selection in selections
         ]
         if self._is_locatable:
-            chunk_shape = self._dataset.chunks or self._dataset.shape
+            chunk_shape = stored.chunks or stored.shape
             chunks = [list(split_by_chunk(axes, chunk_shape)) for axes in stored_selections]
             self._locate_chunks({chunk.grid_index for group in chunks for chunk in group})
             return list(map(self._plan_chunk_reads, stored_selections, chunks))
@@ -303,7 +316,7 @@ class NetCdf4Array(EncodedArray):
 
     def _plan_chunk_reads(self, selection: Selection, chunks: list[ChunkSelection]) -> ReadPlan:
         located = [(c, location) for c in chunks if (location := self._locations[c.grid_index])]
-        chunk_shape, dtype = self._dataset.chunks or self._dataset.shape, self._dataset.dtype
+        chunk_shape, dtype = self._stored.chunks or self._stored.shape, self._stored.dtype
         reads, read_bounds = [], [0]
         for chunk, (offset, length) in located:
             array = StoredArray.from_shape(offset, dtype, chunk_shape)
@@ -338,10 +351,9 @@ class NetCdf4Array(EncodedArray):
 
     def _locate_chunks(self, grid_indexes: set[_GridIndex]) -> None:
         """Adds each of `grid_indexes` to `_locations`, with None if the chunk is not stored."""
-        dataset, chunk_shape = self._dataset, self._dataset.chunks
-        unknown = grid_indexes - self._locations.keys()
-        if not unknown:
+        if not (unknown := {index for index in grid_indexes if index not in self._locations}):
             return
+        dataset, chunk_shape = self._dataset, self._stored.chunks
         if chunk_shape is None:
             offset = dataset.id.get_offset()
             location = None if offset is None else _Location(offset, dataset.nbytes)

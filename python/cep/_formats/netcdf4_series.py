@@ -6,16 +6,18 @@ values of coordinates that have no other filters than shuffle and zlib.
 
 import math
 import zlib
-from collections.abc import Hashable, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Hashable, Sequence
+from contextlib import suppress
+from typing import Any, cast
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
 from cep._formats import EncodedArray, EncodedDataset, ReadPlan
-from cep._formats.hdf5_scan import SCAN_ERRORS, Object, Scan, iter_chunks
+from cep._formats.hdf5_scan import SCAN_ERRORS, decode_attribute, iter_chunks
 from cep._formats.netcdf4 import Handle, NetCdf4Array, PlainLayout, open_netcdf4
+from cep._native import Hdf5Scan
 from cep._prefetch import PrefetchedFile
 from cep._storage import Read, Storage
 from cep.errors import CepError, InvalidRequestError
@@ -23,69 +25,70 @@ from cep.errors import CepError, InvalidRequestError
 _DEFLATE, _SHUFFLE = 1, 2
 
 
-class _Template(NamedTuple):
-    objects: Mapping[str, Object]
-    dataset: EncodedDataset
-
-
 class SeriesOpener:
     """Opens the group `group_path` of each file of one dataset."""
 
     def __init__(self, storage: Storage, group_path: str) -> None:
         self._storage, self._group_path = storage, group_path
-        self._templates: dict[Hashable, _Template] = {}
+        self._templates: dict[bytes, _Template] = {}
 
-    def open_file(self, file: PrefetchedFile, scan: Scan) -> EncodedDataset:
-        template = self._templates.get(scan.structure)
+    def open_file(self, file: PrefetchedFile, scan: Hdf5Scan) -> EncodedDataset:
+        template = self._templates.get(scan.get_structure())
         if template is not None:
-            try:
-                return self._copy_template(template, file, scan)
-            except SCAN_ERRORS:
-                pass
+            with suppress(*SCAN_ERRORS):
+                return template.open_copy(file, scan)
         dataset = open_netcdf4(self._storage, file.url, file.open_file(), self._group_path)
         if template is None:
             dataset.structure = object()
-            self._templates[scan.structure] = _Template(scan.objects, dataset)
+            self._templates[scan.get_structure()] = _Template(scan, dataset, self._group_path)
         return dataset
 
-    def _copy_template(
-        self, template: _Template, file: PrefetchedFile, scan: Scan
-    ) -> EncodedDataset:
-        def update_attributes(path: str, attributes: Mapping[Any, Any]) -> Mapping[Any, Any]:
-            return _update_attributes(attributes, template.objects[path], scan.objects[path])
 
-        original, handle = template.dataset, Handle(file.open_file())
+class _Template:
+    """The first file of a structure, which the libraries have opened as `dataset`."""
+
+    def __init__(self, scan: Hdf5Scan, dataset: EncodedDataset, group_path: str) -> None:
+        self._scan, self._dataset = scan, dataset
+        self._arrays = cast(dict[Hashable, NetCdf4Array], dataset.arrays)
+        self._group_path = "".join(f"/{name}" for name in group_path.split("/") if name)
+        self._attributes_by_path = {self._group_path: dataset.attributes} | {
+            array.name: dataset.variables[name].attrs for name, array in self._arrays.items()
+        }
+        # The paths and names of the attributes for which `decode_attribute` equals the libraries.
+        self._decodable: set[tuple[str, str]] = set()
+
+    def open_copy(self, file: PrefetchedFile, scan: Hdf5Scan) -> EncodedDataset:
+        """Raises one of `SCAN_ERRORS` if an attribute differs that only the libraries decode."""
+        original, changes = self._dataset, self._decode_changes(scan)
         variables, arrays = dict(original.variables), dict[Hashable, EncodedArray]()
-        for name, variable in original.variables.items():
-            array = original.arrays[name]
-            assert isinstance(array, NetCdf4Array)
-            if (attributes := update_attributes(array.name, variable.attrs)) is not variable.attrs:
-                variables[name] = variable = variable.copy(deep=False)
-                variable.attrs = attributes
-            arrays[name] = _CopiedArray(array, file, handle, variable, scan.objects[array.name])
-        group_path = "".join(f"/{name}" for name in self._group_path.split("/") if name)
-        attributes = update_attributes(group_path, original.attributes)
+        handle = Handle(file.open_file())
+        for name, array in self._arrays.items():
+            if array.name in changes:
+                old = variables[name]
+                variables[name] = xr.Variable(
+                    old.dims, old._data, changes[array.name], old.encoding, fastpath=True
+                )
+            arrays[name] = _CopiedArray(array, file, handle, variables[name], scan)
+        attributes = changes.get(self._group_path, original.attributes)
         return EncodedDataset(
             variables, arrays, attributes, original.encoding, handle.release, original.structure
         )
 
-
-def _update_attributes(values: Mapping[Any, Any], old: Object, new: Object) -> Mapping[Any, Any]:
-    """Returns the attributes of `new`, given the `values` that the libraries return for `old`."""
-    if old.plain_attributes == new.plain_attributes:
-        return values
-    result = dict(values)
-    for name, attribute in new.plain_attributes.items():
-        if attribute != (old_attribute := old.plain_attributes[name]):
-            old_value, expected = old_attribute.decode_value(), values[name]
-            if type(old_value) is not type(expected) or not (
-                old_value == expected
-                if isinstance(old_value, str)
-                else np.array_equal(np.asarray(old_value), np.asarray(expected), equal_nan=True)
-            ):
-                raise ValueError(f"the libraries convert attribute {name!r} in another way")
-            result[name] = attribute.decode_value()
-    return result
+    def _decode_changes(self, scan: Hdf5Scan) -> dict[str, dict[Any, Any]]:
+        """Returns all attributes of each object of the group that has a changed one."""
+        changes: dict[str, dict[Any, Any]] = {}
+        for path, name, old, new in scan.list_changes(self._scan):
+            if (attributes := self._attributes_by_path.get(path)) is None:
+                continue
+            if (path, name) not in self._decodable:
+                value, expected = decode_attribute(*old), attributes[name]
+                if type(value) is not type(expected) or repr(value) != repr(expected):
+                    raise ValueError(f"the libraries convert attribute {name!r} in another way")
+                self._decodable.add((path, name))
+            if path not in changes:
+                changes[path] = dict(attributes)
+            changes[path][name] = decode_attribute(*new)
+        return changes
 
 
 class _CopiedArray(NetCdf4Array):
@@ -95,11 +98,15 @@ class _CopiedArray(NetCdf4Array):
         file: PrefetchedFile,
         handle: Handle,
         variable: xr.Variable,
-        item: Object,
+        scan: Hdf5Scan,
     ) -> None:
         storage, name, shape = original.storage, original.name, original.shape
         super().__init__(storage, file.url, handle, name, variable, shape, original.chunk_shape)
-        self._original, self._file, self._layout_message = original, file, item.layout
+        self._original, self._file, self._layout_message = (
+            original,
+            file,
+            scan.get_layout(name) or b"",
+        )
 
     def plan_whole_read(self) -> ReadPlan | None:
         layout = self._original.plain_layout

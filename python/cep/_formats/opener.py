@@ -10,7 +10,8 @@ import numpy as np
 
 from cep._fork import CachedProperty
 from cep._formats import EncodedArray, EncodedDataset, netcdf3
-from cep._formats.hdf5_scan import SCAN_ERRORS, Scan, Scanner
+from cep._formats.hdf5_scan import SCAN_ERRORS, scan_file
+from cep._native import Hdf5Scan
 from cep._prefetch import PrefetchedFile, run_parsers
 from cep._storage import ClusterStorage, Read, Storage, StorageFile, execute_reads
 from cep.errors import CepError, InvalidRequestError
@@ -92,15 +93,13 @@ class BatchOpener(Opener):
         }
         for file in files.values():
             file.missing_blocks |= self._predicted_blocks
-        parsers = [
-            (file, partial(self._parse_file, file, Scanner(file))) for file in files.values()
-        ]
+        parsers = [(file, partial(self._parse_file, file)) for file in files.values()]
         results = dict(zip(files, run_parsers(self._cluster, parsers), strict=True))
         datasets = []
         for url in urls:
             if url not in files:
                 dataset = self._open_directory(url)
-            elif isinstance(result := results[url], Scan):
+            elif isinstance(result := results[url], Hdf5Scan):
                 dataset = self._netcdf4.open_file(files[url], result)
             else:
                 dataset = result or self._open_file(url, files[url].open_file())
@@ -110,11 +109,11 @@ class BatchOpener(Opener):
         self._predict_blocks(list(files.values()))
         return datasets
 
-    def _parse_file(self, file: PrefetchedFile, scanner: Scanner) -> EncodedDataset | Scan | None:
+    def _parse_file(self, file: PrefetchedFile) -> EncodedDataset | Hdf5Scan | None:
         """Returns None for a file that is left to `_open_file`, which also words the errors."""
         try:
             if file.read(0, len(netcdf3.SIGNATURE)) != netcdf3.SIGNATURE:
-                return scanner.scan_file()
+                return scan_file(file)
             if not self._group_path:
                 prefix = file.blocks.get(0, b"")
                 return self._netcdf3.open_file(file.url, file.read, file.size, prefix)
