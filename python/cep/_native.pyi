@@ -97,7 +97,7 @@ class Client:
         paths: list[str],
         patterns: list[_Pattern],
         output: _Path,
-        overwrite: bool,
+        overwrite_and_update: tuple[bool, bool],
     ) -> Operation[tuple[int, int, int, str]]: ...
     def download_patterns(
         self,

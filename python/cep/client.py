@@ -302,13 +302,17 @@ class Client:
         patterns: Iterable[Pattern] | None = None,
         *,
         overwrite: bool = False,
+        update: bool = False,
     ) -> Download:
         """Writes a file, a directory or the union of `patterns` to `output`, like `cep get`.
 
         `output` appears atomically. After a failure, the same call resumes from `output.cep/`.
+        With `update`, it replaces an unmodified output of any version of the dataset, and transfers
+        only what differs.
         """
         query = _build_query(url, patterns)
-        return Download(*self.binding.download(*query, expanduser(output), overwrite).wait())
+        operation = self.binding.download(*query, expanduser(output), (overwrite, update))
+        return Download(*operation.wait())
 
     def stream(
         self,

@@ -372,7 +372,9 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         ) as directory:
             temporary = Path(directory, "output")
             if await asyncio.to_thread(_supports_locks, directory):
-                operation = self.client.binding.download(version, [name], [], temporary, False)
+                operation = self.client.binding.download(
+                    version, [name], [], temporary, (False, False)
+                )
                 await run_operation(operation)
             else:
                 with await asyncio.to_thread(open, temporary, "wb") as file:

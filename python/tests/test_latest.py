@@ -49,6 +49,13 @@ def test_each_call_of_the_client_resolves_the_alias(
     assert sealed_at and abs(datetime.now(timezone.utc) - sealed_at) < timedelta(hours=1)
 
 
+def test_a_download_updates_its_output(name: str, seal_version: Sealer, tmp_path: Path) -> None:
+    for label, content, expected in [("1", b"first", (6, 6, 0)), ("2", b"future", (7, 6, 1))]:
+        seal_version(label, content)
+        assert cep.Client().download(f"{name}@latest", tmp_path / "out", update=True) == expected
+        assert (tmp_path / "out/a").read_bytes() == content
+
+
 def test_an_open_file_and_a_listing_keep_their_version(
     filesystem: cep.CepFileSystem, name: str, seal_version: Sealer
 ) -> None:

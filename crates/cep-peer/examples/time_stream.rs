@@ -29,6 +29,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         overwrite: false,
         allow_partial: false,
         has_index: false,
+        update: false,
     };
     let start = Instant::now();
     client.download(query.clone(), destination).await?;

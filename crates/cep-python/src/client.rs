@@ -313,7 +313,7 @@ impl Client {
         paths: Vec<String>,
         patterns: Vec<PatternFields>,
         output: PathBuf,
-        overwrite: bool,
+        (overwrite, update): (bool, bool),
     ) -> PyResult<Operation> {
         let query = Query {
             version: parse_version(version)?,
@@ -321,7 +321,13 @@ impl Client {
             patterns: build_unnamed_patterns(patterns)?,
         };
         let client = self.get_client(py)?;
-        Ok(prepare_download(client, query, output, overwrite, false))
+        Ok(prepare_download(
+            client,
+            query,
+            output,
+            (overwrite, update),
+            false,
+        ))
     }
 
     /// Downloads the patterns of each named file as one packed output with an index.
@@ -345,7 +351,13 @@ impl Client {
             }
         }
         let client = self.get_client(py)?;
-        Ok(prepare_download(client, query, output, overwrite, true))
+        Ok(prepare_download(
+            client,
+            query,
+            output,
+            (overwrite, false),
+            true,
+        ))
     }
 
     fn stream(
@@ -411,12 +423,13 @@ fn prepare_download(
     client: cep_peer::Client,
     query: Query,
     path: PathBuf,
-    overwrite: bool,
+    (overwrite, update): (bool, bool),
     has_index: bool,
 ) -> Operation {
     let destination = Destination::Path {
         path,
         overwrite,
+        update,
         allow_partial: false,
         has_index,
     };

@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use rand::rngs::StdRng;
 
 use super::cluster::Cluster;
-use super::{cache_faults, chains, detector_faults, pinned_copies, revocation};
+use super::{cache_faults, chains, detector_faults, mirrors, pinned_copies, revocation};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum ScriptedEpisode {
@@ -40,6 +40,8 @@ pub enum ScriptedEpisode {
     BlockedFile,
     /// Versions with a parent are replicated and removed under faults, and then lose their publishers.
     Chains,
+    /// A mirror follows a growing dataset, while its updates are killed and its holder restarts.
+    Mirror,
 }
 
 /// Runs `episode`, unless the machine lacks what it needs.
@@ -67,6 +69,7 @@ pub fn run_episode(
         Drain => pinned_copies::drain_holders(cluster, rng),
         Replication => pinned_copies::replicate_version(cluster, rng),
         Chains => chains::run_episode(cluster, rng),
+        Mirror => mirrors::follow_latest(cluster, rng),
         _ => Ok(()),
     }
     .with_context(|| format!("episode {episode:?}"))?;

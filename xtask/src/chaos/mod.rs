@@ -12,6 +12,7 @@ mod file_readers;
 mod holder_faults;
 mod jobs;
 mod load;
+mod mirrors;
 mod overload;
 mod pinned_copies;
 mod placement;

@@ -40,6 +40,8 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often one run fetches the bytes that its final check has found damaged.
 const MAX_REPAIR_COUNT: usize = 3;
+/// How long a task verifies before it reports, and the interval at which an update looks for its probes.
+const VERIFICATION_SLICE: Duration = Duration::from_millis(5);
 
 /// The result of a step on a blocking thread.
 enum DiskResult {
@@ -48,9 +50,11 @@ enum DiskResult {
     Synced {
         durable_bytes: u64,
     },
-    /// A step of the verification of resumed bytes, or none after the last.
+    /// Some steps of the verification of resumed bytes.
     Verified {
-        resumed_bytes: Option<u64>,
+        resumed_bytes: u64,
+        /// The time until the next steps. `None` after the last.
+        next_delay: Option<Duration>,
     },
 }
 
@@ -493,14 +497,16 @@ impl Driver {
                 }
             }
             DiskResult::Verified {
-                resumed_bytes: Some(byte_count),
+                resumed_bytes,
+                next_delay,
             } => {
-                self.summary.resumed_bytes += byte_count;
-                self.start_verification();
+                self.summary.resumed_bytes += resumed_bytes;
+                match next_delay {
+                    None => {}
+                    Some(Duration::ZERO) => self.start_verification(),
+                    Some(delay) => self.await_probes(delay),
+                }
             }
-            DiskResult::Verified {
-                resumed_bytes: None,
-            } => {}
         }
         Ok(())
     }
@@ -516,18 +522,44 @@ impl Driver {
         };
     }
 
+    /// Continues the verification after `delay`, in which the probes of an update may arrive.
+    fn await_probes(&mut self, delay: Duration) {
+        // The request ends only when no leaf is unverified.
+        if self.get_report_state() == ReportState::Confirmed {
+            self.store.abandon_probes();
+        }
+        self.disk_tasks.spawn(async move {
+            tokio::time::sleep(delay).await;
+            Ok(DiskResult::Verified {
+                resumed_bytes: 0,
+                next_delay: Some(Duration::ZERO),
+            })
+        });
+    }
+
     fn start_verification(&mut self) {
         let receiver: Arc<Receiver> = self.attachment.receiver.clone();
         let store = self.store.clone();
         self.disk_tasks.spawn_blocking(move || {
-            let resumed_bytes = store.verify_next()?.map(|step| {
+            let (deadline, mut resumed_bytes) = (Instant::now() + VERIFICATION_SLICE, 0);
+            while let Some(step) = store.verify_next()? {
                 receiver.update(|worker, _| {
                     worker.handle_verified(step.segment, &step.intact, step.requested_bytes);
                     worker.handle_lost(step.segment, &step.damaged);
                 });
-                step.requested_bytes
-            });
-            Ok(DiskResult::Verified { resumed_bytes })
+                resumed_bytes += step.requested_bytes;
+                if Instant::now() >= deadline {
+                    return Ok(DiskResult::Verified {
+                        resumed_bytes,
+                        next_delay: Some(Duration::ZERO),
+                    });
+                }
+            }
+            let next_delay = store.is_awaiting_probes().then_some(VERIFICATION_SLICE);
+            Ok(DiskResult::Verified {
+                resumed_bytes,
+                next_delay,
+            })
         });
     }
 
@@ -646,8 +678,8 @@ impl Driver {
         let (results, output) = waited??;
         for result in results {
             match result {
-                DiskResult::Verified { resumed_bytes } => {
-                    self.summary.resumed_bytes += resumed_bytes.unwrap_or(0);
+                DiskResult::Verified { resumed_bytes, .. } => {
+                    self.summary.resumed_bytes += resumed_bytes;
                 }
                 DiskResult::RequestSaved => self.is_saving_request = false,
                 DiskResult::Synced { .. } => self.is_syncing = false,

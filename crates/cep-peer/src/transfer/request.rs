@@ -34,6 +34,9 @@ pub enum Destination {
         path: PathBuf,
         /// Whether an existing output, or the state of another request, is replaced.
         overwrite: bool,
+        /// Whether an unmodified output of any version of the dataset is replaced, and only what differs
+        /// is transferred. It excludes `overwrite` and `allow_partial`.
+        update: bool,
         /// Whether the available ranges are delivered when others are unavailable.
         allow_partial: bool,
         /// Whether a packed output gets an index that maps it back to files and offsets.

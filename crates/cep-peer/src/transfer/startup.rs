@@ -260,14 +260,20 @@ async fn open_store(
     let Destination::Path {
         path,
         overwrite,
+        update,
+        allow_partial,
         has_index,
-        ..
     } = &request.destination
     else {
         let query = resolve_query(None).await?;
         let store = WorkerStore::in_memory(query.layout.clone());
         return Ok(Opened::Store(query, Arc::new(store)));
     };
+    if *update && (*overwrite || *allow_partial) {
+        return Err(Error::invalid(
+            "an update can neither overwrite nor be partial",
+        ));
+    }
     let key = alias_key.map_or_else(|| request.query.compute_key(client, titles), |key| key.0);
     let (output, overwrite, name) = (path.clone(), *overwrite, owner.to_owned());
     let shared_cancellation = cancellation.clone();
@@ -286,6 +292,7 @@ async fn open_store(
     } = wait.wait_for_disk(acquire).await??;
     let lock = lock
         .with_index(*has_index)
+        .with_update(*update)
         .with_uncached_payload(request.peer.is_output_uncached);
     let limit = previous
         .as_ref()

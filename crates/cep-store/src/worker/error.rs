@@ -40,10 +40,17 @@ pub enum StoreError {
         "{path:?} already exists, and is no index of cep; move it away, or choose another output"
     )]
     ForeignIndex { path: PathBuf },
-    #[error("{path:?} holds the state of another request; use --overwrite to discard it")]
+    #[error(
+        "{path:?} holds the state of another request; use --overwrite to discard it, or --update to bring its output to another version"
+    )]
     OtherRequest { path: PathBuf },
     #[error("{path:?} does not match its request: {reason}; `cep get` with {OVERWRITE_ADVICE}")]
     OutputMismatch { path: PathBuf, reason: String },
+    #[error(
+        "cannot update {path:?}, which was modified after its download: {reason}; move your own and \
+         your changed files out of it, and run again"
+    )]
+    OutputModified { path: PathBuf, reason: String },
     #[error("{path:?} is missing or damaged, so the output cannot be verified")]
     NoState { path: PathBuf },
     #[error("{path:?} has format version {actual}; this program reads version {expected}")]
@@ -105,6 +112,7 @@ impl StoreError {
             | Self::ForeignIndex { .. }
             | Self::OtherRequest { .. }
             | Self::OutputMismatch { .. }
+            | Self::OutputModified { .. }
             | Self::NoState { .. }
             | Self::FormatVersion { .. }
             | Self::Unsupported(_) => StoreErrorKind::Invalid,

@@ -19,7 +19,7 @@ use crate::holder::progress::{record_progress, run_steps_in_parallel};
 const STEP_BLOCK_COUNT: usize = 16;
 /// Timestamps that change during this many passes, which all find the right bytes, do not indicate
 /// writes. A file server or a backup program may be setting them.
-const MAX_PASS_COUNT: usize = 3;
+pub(super) const MAX_PASS_COUNT: usize = 3;
 
 /// The cheapest way to show that the payload still has a block.
 #[derive(Clone, Copy, Debug)]

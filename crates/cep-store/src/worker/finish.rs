@@ -70,23 +70,32 @@ impl WorkerStore {
                 let files = Vec::from_iter(self.layout.files().iter().map(|file| file.id));
                 self.payload.evict_cached_pages(&files, &output.paths)?;
             }
-            self.check_payload(|| {
-                if !output.overwrite
-                    && matches!(self.compare_output()?, Some(Comparison::Different))
-                {
-                    let path = output.paths.output.clone();
-                    return Err(StoreError::OutputExists { path });
-                }
-                Ok(())
-            })?;
+            match &self.update {
+                Some(update) => self.check_update(update)?,
+                None => self.check_replacement(output)?,
+            }
             if output.is_uncached {
                 self.payload.release_pages(PageScope::All);
             }
-            output.install_output(&output.paths.payload, None)?;
+            match self.update {
+                Some(_) => output.exchange_output()?,
+                None => output.install_output(&output.paths.payload, None)?,
+            }
             self.complete_output(output)?;
         }
         durability.is_finished = true;
         Ok(())
+    }
+
+    /// Checks the complete payload, and that it may replace an existing output.
+    fn check_replacement(&self, output: &OutputLock) -> Result<(), StoreError> {
+        self.check_payload(|| {
+            if !output.overwrite && matches!(self.compare_output()?, Some(Comparison::Different)) {
+                let path = output.paths.output.clone();
+                return Err(StoreError::OutputExists { path });
+            }
+            Ok(())
+        })
     }
 
     /// Waits for running writes, refuses later ones, and releases the lock, however long other
@@ -183,7 +192,7 @@ impl OutputLock {
         Ok(())
     }
 
-    fn sync_directories(&self) -> Result<(), StoreError> {
+    pub(super) fn sync_directories(&self) -> Result<(), StoreError> {
         Ok([
             &self.paths.directory,
             get_parent_directory(&self.paths.output),

@@ -11,6 +11,7 @@
 //! | `payload` | The future output, a file or a directory |
 //! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
 //! | `request.previous`, `journal.previous` | Those of an output that is being overwritten |
+//! | `update`, `exchange-INODE` | Those of an unfinished [`update`] |
 //! | `digest-HASH` | Empty; names the version even if `request` is damaged |
 //! | `output-INODE-TIME-HASH` | Empty; names the request that has installed the output |
 //! | `damaged` | Empty; a writeback has failed, so unreadable bytes are fetched again |
@@ -50,6 +51,7 @@ mod record;
 mod reverify;
 mod state;
 mod tree_payload;
+mod update;
 mod view;
 mod window;
 mod write_checksum;
@@ -100,6 +102,8 @@ pub struct WorkerStore {
     /// true after [`Self::close`].
     write_gate: RwLock<bool>,
     is_check_cancelled: AtomicBool,
+    /// Set if the request updates an earlier output.
+    update: Option<Box<update::Update>>,
 }
 
 impl WorkerStore {
@@ -116,6 +120,7 @@ impl WorkerStore {
             durability: Mutex::default(),
             write_gate: RwLock::default(),
             is_check_cancelled: AtomicBool::new(false),
+            update: None,
         }
     }
 

@@ -14,6 +14,7 @@ use super::reverify::{Damage, Unverified};
 use super::state::{
     OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata, open_for_update, remove_path,
 };
+use super::update::Opening;
 use crate::files::{evict_cached_pages, ignore_not_found};
 use crate::io_error::IoContext;
 
@@ -73,7 +74,7 @@ impl WorkerStore {
     /// that. If the request is complete, its output is hashed again, and
     /// [`is_finished`](Self::is_finished) is true. Any other state or output is an error without
     /// `overwrite`. With it, the other state is discarded now, and `finish` replaces the output.
-    pub fn open(mut lock: OutputLock, mut request: StoredRequest) -> Result<Self, StoreError> {
+    pub fn open(lock: OutputLock, request: StoredRequest) -> Result<Self, StoreError> {
         check_form(&request)?;
         if lock.has_trailing_slash && request.form == OutputForm::Packed {
             return Err(StoreError::InvalidOutput {
@@ -84,6 +85,10 @@ impl WorkerStore {
         if lock.has_index {
             lock.check_index_path(&request.form)?;
         }
+        let (mut lock, mut request) = match Self::open_update(lock, request)? {
+            Opening::Update(store) => return Ok(*store),
+            Opening::Ordinary(arguments) => *arguments,
+        };
         let paths = lock.paths.clone();
         let is_other = |stored: &StoredRequest| !stored.is_equivalent(&request);
         let has_other_request = lock.stored_request.as_ref().is_some_and(is_other);
@@ -198,7 +203,7 @@ impl WorkerStore {
 
     /// Returns whether the run of `stored` was killed after it had replaced the output, and before
     /// it removed the previous state.
-    fn is_previous_state_stale(
+    pub(super) fn is_previous_state_stale(
         paths: &StatePaths,
         stored: &StoredRequest,
     ) -> Result<bool, StoreError> {
@@ -293,7 +298,7 @@ impl WorkerStore {
     }
 
     /// Opens or creates the payload and the journal.
-    fn open_payload(
+    pub(super) fn open_payload(
         lock: &OutputLock,
         request: &StoredRequest,
         output: Option<Payload>,
@@ -315,7 +320,7 @@ impl WorkerStore {
         Ok(store)
     }
 
-    fn attach(mut self, mut lock: OutputLock, request: StoredRequest) -> Self {
+    pub(super) fn attach(mut self, mut lock: OutputLock, request: StoredRequest) -> Self {
         self.request_id = request.id;
         lock.stored_request = Some(request);
         self.output = Some(lock);
@@ -356,7 +361,7 @@ impl WorkerStore {
     }
 
     /// Returns a store that has the records of the journal, and reads their bytes from `output`.
-    fn open_read_only(
+    pub(super) fn open_read_only(
         paths: &StatePaths,
         request: &StoredRequest,
         output: Payload,
@@ -400,13 +405,13 @@ fn check_no_defect(paths: &StatePaths, defect: Option<String>) -> Result<(), Sto
 }
 
 /// Returns whether the request file is intact on the disk, and not only in the page cache.
-fn is_request_on_disk(paths: &StatePaths) -> Result<bool, StoreError> {
+pub(super) fn is_request_on_disk(paths: &StatePaths) -> Result<bool, StoreError> {
     evict_state_file(paths, &paths.request)?;
     Ok(StoredRequest::load(&paths.request)?.is_some())
 }
 
 /// Makes later reads of the file at `path`, if it exists, return what the disk has.
-fn evict_state_file(paths: &StatePaths, path: &Path) -> Result<(), StoreError> {
+pub(super) fn evict_state_file(paths: &StatePaths, path: &Path) -> Result<(), StoreError> {
     if let Some(file) = ignore_not_found(File::open(path)).context("open", path)?
         && file.metadata().context("stat", path)?.len() > 0
     {

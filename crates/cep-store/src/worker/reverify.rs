@@ -99,11 +99,36 @@ impl Unverified {
     pub fn add_record(&mut self, layout: &RequestLayout, location: Location, body: &[u8]) {
         self.has_records = true;
         if let Some((segment, leaves, _)) = Record::decode_head(layout, body) {
-            let segment = segment.id;
-            self.records.push((segment, location));
-            let spans = self.spans.entry(segment).or_default();
-            *spans = spans.union(&Spans { layout, segment }.widen(&leaves));
+            self.insert_record(layout, segment.id, location, &leaves);
         }
+    }
+
+    pub fn insert_record(
+        &mut self,
+        layout: &RequestLayout,
+        segment: SegmentId,
+        location: Location,
+        leaves: &RangeSet,
+    ) {
+        self.records.push((segment, location));
+        let spans = self.spans.entry(segment).or_default();
+        *spans = spans.union(&Spans { layout, segment }.widen(leaves));
+    }
+
+    pub fn get_spans(&self, segment: SegmentId) -> RangeSet {
+        self.spans.get(&segment).cloned().unwrap_or_default()
+    }
+
+    /// Removes the records of the segments that `is_selected` accepts, and returns them in journal order.
+    pub fn take_records(
+        &mut self,
+        is_selected: impl Fn(SegmentId) -> bool,
+    ) -> Vec<(SegmentId, Location)> {
+        self.spans.retain(|&segment, _| !is_selected(segment));
+        Vec::from_iter(
+            self.records
+                .extract_if(.., |(segment, _)| is_selected(*segment)),
+        )
     }
 }
 
@@ -112,16 +137,18 @@ impl WorkerStore {
     /// should not be requested meanwhile. The sets may include leaves that are not selected.
     pub fn get_unverified_leaves(&self) -> Vec<(SegmentId, RangeSet)> {
         let spans = self.unverified.lock().spans.clone().into_iter();
-        spans.filter(|(_, spans)| !spans.is_empty()).collect()
+        let spans = spans.filter(|(_, spans)| !spans.is_empty());
+        spans.chain(self.list_reusable_spans()).collect()
     }
 
-    /// Hashes one block of an earlier run again. Returns `None` when none is left.
+    /// Hashes one block of an earlier run again, or runs a step of an update. Returns `None` when none
+    /// is left, or if [`Self::is_awaiting_probes`].
     ///
     /// Bytes that are intact only in the existing output are copied from there. Unreadable data is
     /// an error, unless a failed writeback explains it.
     pub fn verify_next(&self) -> Result<Option<Reverified>, StoreError> {
         let Some((step, damage)) = self.verify_next_record()? else {
-            return Ok(None);
+            return self.reuse_next();
         };
         if let Some(Damage::Unreadable(error)) = damage.filter(|_| !step.damaged.is_empty()) {
             self.check_read_error(error)?;
@@ -274,7 +301,9 @@ impl WorkerStore {
     }
 
     pub(super) fn retire_entry(&self, segment: &SegmentRecord, entry: &Entry, damage: EntryDamage) {
-        if self.index.lock().contains_entry(segment.id, entry) {
+        if !self.report_modified_link(segment.file)
+            && self.index.lock().contains_entry(segment.id, entry)
+        {
             let leaf_count = damage.leaves.count();
             tracing::warn!(
                 segment = segment.id,

@@ -201,6 +201,8 @@ pub struct OutputLock {
     pub(super) has_trailing_slash: bool,
     /// Whether the complete output gets an index.
     pub(super) has_index: bool,
+    /// Whether the request may update an earlier output of its dataset.
+    pub(super) is_update: bool,
     pub(super) uses_write_monitor: bool,
     pub(super) is_uncached: bool,
     pub(super) stored_request: Option<StoredRequest>,
@@ -254,6 +256,7 @@ impl OutputLock {
             overwrite,
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
             has_index: false,
+            is_update: false,
             uses_write_monitor: false,
             is_uncached: false,
             stored_request: None,
@@ -277,6 +280,12 @@ impl OutputLock {
     /// Sets whether the complete output gets an index, which is written before the lock is released.
     pub fn with_index(mut self, has_index: bool) -> Self {
         self.has_index = has_index;
+        self
+    }
+
+    /// Sets whether the request replaces an unmodified output of its dataset, and reuses its bytes.
+    pub fn with_update(mut self, is_update: bool) -> Self {
+        self.is_update = is_update;
         self
     }
 

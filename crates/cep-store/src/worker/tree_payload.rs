@@ -4,6 +4,7 @@
 //! descriptors and keeps working after the root is renamed. `RequestLayout` has validated the names.
 
 mod fingerprint;
+mod links;
 mod monitoring;
 
 use std::cmp::Ordering;
@@ -194,14 +195,19 @@ impl TreePayload {
             Err(Errno::NOENT) => {}
             result => return Ok(result?),
         }
+        self.create_parents(name)?;
+        Ok(create()?)
+    }
+
+    fn create_parents(&self, name: &Path) -> rustix::io::Result<()> {
         let directories: Vec<_> = list_directories(name).collect();
         for directory in directories.into_iter().rev() {
             match rustix::fs::mkdirat(&self.root, directory, Mode::from(0o777)) {
                 Ok(()) | Err(Errno::EXIST) => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(error),
             }
         }
-        Ok(create()?)
+        Ok(())
     }
 
     pub fn mark_unsynced(&self, file: FileId) {

@@ -317,7 +317,7 @@ impl WorkerStore {
     }
 
     /// Returns the held leaves within the bounds of `leaves`, and the nearest one on each side.
-    fn get_neighbors(&self, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
+    pub(super) fn get_neighbors(&self, segment: SegmentId, leaves: &RangeSet) -> RangeSet {
         let index = self.index.lock();
         let held = index.get_held_spans(segment);
         if held.is_empty() {
@@ -361,6 +361,9 @@ impl WorkerStore {
         mut data: &[u8],
     ) -> Result<Evidence, StoreError> {
         self.check_active()?;
+        if self.is_linked(segment.file) {
+            return Ok(Evidence::MerkleTree);
+        }
         let is_monitored = self.payload.monitor_file(segment.file);
         let pack = self.layout.create_packer(segment.file);
         let bounds = offsets.bounds().unwrap_or_default();

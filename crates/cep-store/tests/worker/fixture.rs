@@ -29,12 +29,19 @@ impl Version {
     /// Generates files with the given sorted names, each the union of its segments' offsets.
     pub fn generate(seed: u64, files: &[(&str, Vec<RangeSet>)]) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut records, mut contents, mut segments) = (Vec::new(), Vec::new(), Vec::new());
-        for (file, (name, extents)) in (0..).zip(files) {
-            let length = extents.iter().map(RangeSet::count).sum();
-            let mut content = vec![0; length as usize];
+        Self::from_files(files.iter().map(|(name, extents)| {
+            let mut content = vec![0; extents.iter().map(RangeSet::count).sum::<u64>() as usize];
             random.fill_bytes(&mut content);
-            for offsets in extents {
+            (*name, content, extents.clone())
+        }))
+    }
+
+    /// Returns the version of the given sorted names, contents and offsets of segments.
+    pub fn from_files<'a>(files: impl Iterator<Item = (&'a str, Vec<u8>, Vec<RangeSet>)>) -> Self {
+        let (mut records, mut contents, mut segments) = (Vec::new(), Vec::new(), Vec::new());
+        for (file, (name, content, extents)) in (0..).zip(files) {
+            let length = content.len() as u64;
+            for offsets in &extents {
                 let extent = Extent::from(offsets);
                 let leaves = Row::from_bytes(offsets, &gather_bytes(&content, offsets));
                 let id = segments.len() as SegmentId;
@@ -47,7 +54,7 @@ impl Version {
                     holders: Vec::new(),
                 });
             }
-            let name = (*name).to_owned();
+            let name = name.to_owned();
             records.push(FileRecord {
                 id: file,
                 name,
@@ -81,7 +88,7 @@ impl Version {
             lineage: Default::default(),
             id: VERSION_ID,
             name: "ocean@v1".parse().unwrap(),
-            digest: blake3::hash(&self.contents.concat()).into(),
+            digest: blake3::hash(&cep_messages::encode(&(&self.files, &self.segments))).into(),
             cell_shift: 30,
             file_count,
             byte_count: self.files.iter().map(|file| file.length).sum(),

@@ -10,3 +10,4 @@ mod outputs;
 mod page_cache;
 mod relay;
 mod resume;
+mod updates;

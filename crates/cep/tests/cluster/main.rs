@@ -40,5 +40,6 @@ mod standard_streams;
 mod status_page;
 mod streams;
 mod thread_limit;
+mod updates;
 mod urls_and_globs;
 mod user_files;

@@ -91,6 +91,7 @@ async fn download_reuses_the_path_of_a_completed_or_cancelled_call() {
             overwrite: false,
             allow_partial: false,
             has_index: false,
+            update: false,
         };
         client.download(query, destination)
     };

@@ -20,6 +20,7 @@ Examples:
   cep get ocean@v1 --output ocean
   cep get ocean@v1 thetao.bin --range 354716:640:2880:120:1036800:26 --output basin.bin
   cep get 'cep://ocean@v1/day-0*.nc' --output days
+  cep get ocean@latest --output mirror --update
   cep get ocean@v1 thetao.bin --output - | ./analyze
   cep get ocean@v1 --selection chunks.csv --output chunks.bin --wait-for-version -- ./analyze
 
@@ -54,6 +55,9 @@ pub struct Arguments {
     /// Replace an existing output, a directory with all files in it, and the state of another request
     #[arg(long)]
     overwrite: bool,
+    /// Bring an unmodified output of any version of this dataset to this one, and transfer only what differs
+    #[arg(long, conflicts_with_all = ["overwrite", "allow_partial"])]
+    update: bool,
     /// Print one JSON object per line: events, then a summary. A stream prints them on stderr
     #[arg(long)]
     pub json: bool,
@@ -128,6 +132,7 @@ impl Arguments {
     pub fn check_output_options(&self) -> Result<()> {
         let file_options = [
             ("--overwrite", self.overwrite),
+            ("--update", self.update),
             ("--allow-partial", self.batch.allow_partial),
             ("--index", self.batch.index),
             ("COMMAND", !self.command.is_empty()),
@@ -200,6 +205,7 @@ impl Arguments {
             Destination::Path {
                 path,
                 overwrite: self.overwrite,
+                update: self.update,
                 allow_partial: self.batch.allow_partial,
                 has_index: self.batch.index,
             }

@@ -1,0 +1,249 @@
+//! Finds the bytes of a changed segment that the earlier file of the same name already has.
+//!
+//! Trees are aligned to file offsets, and the proof of a leaf has the hash of each sibling on its path.
+//! So the first and the last leaf of a region, its *probes*, yield verified hashes for all the rest of
+//! it. A subtree whose hash equals that of the earlier bytes is copied, and any other is a region of the
+//! next round. One round resolves an append with a new header. A region without any equal subtree is
+//! fetched whole, which bounds the probes of a file that has nothing in common with its predecessor.
+
+use std::collections::HashMap;
+use std::io;
+
+use cep_layout::{FileRecord, Hash, RangeSet, SegmentRecord};
+use cep_proof::{Anchors, Block, Node, Tree, TreeSource, compute_hashes};
+use parking_lot::Mutex;
+
+use super::earlier_output::EarlierOutput;
+use super::reuse::BLOCK_LEVEL;
+use crate::holder::progress::run_steps_in_parallel;
+use crate::worker::WorkerStore;
+use crate::worker::error::StoreError;
+use crate::worker::view::View;
+
+/// A subtree that differs is fetched whole up to this level: 4 KiB.
+const MAX_UNPROBED_LEVEL: u8 = 4;
+
+pub(super) struct Comparison {
+    /// The earlier file.
+    pub file: FileRecord,
+    /// The nodes that the last round has probed. `None` before the first round.
+    regions: Option<Vec<Node>>,
+    probes: RangeSet,
+    /// The spans whose subtrees are equal, and that have yet to be copied.
+    equal_spans: RangeSet,
+    /// The hashes of the new tree that prove the equal subtrees.
+    verified_hashes: HashMap<Node, Hash>,
+    /// The hashes of the earlier bytes in the shape of the new tree, from [`BLOCK_LEVEL`] up.
+    earlier_hashes: HashMap<Node, Hash>,
+}
+
+impl Comparison {
+    /// Returns `None` unless the earlier output has all of the file `name`.
+    pub fn new(earlier: &EarlierOutput, name: &str) -> Option<Self> {
+        let file = earlier.find_file(name)?;
+        let pack = earlier.store.layout.create_packer(file.id);
+        (pack(file.length) - pack(0) == file.length).then(|| Self {
+            file: file.clone(),
+            regions: None,
+            probes: RangeSet::new(),
+            equal_spans: RangeSet::new(),
+            verified_hashes: HashMap::new(),
+            earlier_hashes: HashMap::new(),
+        })
+    }
+
+    pub fn is_waiting(&self, held_spans: &RangeSet) -> bool {
+        self.equal_spans.is_empty() && !self.probes.subtract(held_spans).is_empty()
+    }
+
+    /// Copies some equal subtrees, or else runs a round. Returns those of the `pending` spans that
+    /// `store` now holds, and those that it has to fetch.
+    pub fn run_step(
+        &mut self,
+        store: &WorkerStore,
+        earlier: &WorkerStore,
+        segment: &SegmentRecord,
+        pending: &RangeSet,
+    ) -> Result<(RangeSet, RangeSet), StoreError> {
+        if self.equal_spans.is_empty() {
+            return Ok((
+                RangeSet::new(),
+                self.run_round(store, earlier, segment, pending)?,
+            ));
+        }
+        let (intact, damaged) =
+            store.copy_blocks(segment.id, &self.equal_spans, |leaves, payload| {
+                let block =
+                    Block::new(Tree::new(&segment.extent), leaves, &Anchors::root(), leaves);
+                let mut source = self.open_source(earlier, true);
+                match block.is_ok_and(|block| block.encode(&mut source, payload).is_ok()) {
+                    true => leaves.clone(),
+                    false => RangeSet::new(),
+                }
+            })?;
+        self.equal_spans = self.equal_spans.subtract(&intact.union(&damaged));
+        Ok((intact, damaged))
+    }
+
+    /// Compares the subtrees beside the held leaves of each region. Returns the spans to fetch: the
+    /// next probes, and all that is neither equal nor in a next region.
+    fn run_round(
+        &mut self,
+        store: &WorkerStore,
+        earlier: &WorkerStore,
+        segment: &SegmentRecord,
+        pending: &RangeSet,
+    ) -> Result<RangeSet, StoreError> {
+        let (tree, spans) = (Tree::new(&segment.extent), store.get_spans(segment.id));
+        let held_spans = store.index.lock().get_held_spans(segment.id).clone();
+        let select_pending = |node: Node| spans.expand(pending, node.get_leaves());
+        let is_first_round = self.regions.is_none();
+        let (mut next_regions, mut deferred, mut equal) = (Vec::new(), Vec::new(), Vec::new());
+        for region in self.regions.take().unwrap_or_else(|| vec![tree.get_root()]) {
+            let held = spans.expand(&held_spans, region.get_leaves());
+            let mut subtrees = match held.is_empty() {
+                true => vec![region],
+                false => tree.list_siblings(&held),
+            };
+            subtrees.retain(|node| {
+                node.level <= region.level
+                    && region.get_leaves().contains(&node.get_leaves().start)
+                    && !select_pending(*node).is_empty()
+            });
+            let (equal_count, mut different) = (equal.len(), Vec::new());
+            for node in subtrees {
+                match self.compare_subtree(store, earlier, segment, node)? {
+                    true => equal.push(spans.widen(&select_pending(node))),
+                    false => different.push(node),
+                }
+            }
+            if is_first_round || equal.len() > equal_count {
+                next_regions.extend(
+                    different
+                        .into_iter()
+                        .filter(|node| node.level > MAX_UNPROBED_LEVEL),
+                );
+            }
+        }
+        let mut probes = Vec::new();
+        for &region in &next_regions {
+            let leaves = select_pending(region);
+            let bounds = leaves.bounds().unwrap_or_default();
+            probes.extend([bounds.start..bounds.start + 1, bounds.end - 1..bounds.end]);
+            deferred.push(spans.widen(&leaves));
+        }
+        (self.regions, self.probes) = (Some(next_regions), probes.into_iter().collect());
+        self.equal_spans = equal.iter().flatten().collect();
+        let deferred: RangeSet = deferred.iter().flatten().collect();
+        let rest = pending.subtract(&self.equal_spans).subtract(&deferred);
+        Ok(rest.union(&spans.widen(&self.probes)))
+    }
+
+    /// Returns whether the earlier file has the bytes of `node`, which is the root or a sibling of the
+    /// held leaves. If so, it keeps the hashes that prove `node`.
+    fn compare_subtree(
+        &mut self,
+        store: &WorkerStore,
+        earlier: &WorkerStore,
+        segment: &SegmentRecord,
+        node: Node,
+    ) -> Result<bool, StoreError> {
+        let tree = Tree::new(&segment.extent);
+        let last_offset = segment.extent.find_previous(node.get_bytes().end);
+        if last_offset.is_none_or(|offset| offset >= self.file.length) {
+            return Ok(false);
+        }
+        let leaves = RangeSet::from(node.get_leaves());
+        let neighbors = store.get_neighbors(segment.id, &leaves);
+        let entries = store.index.lock().find_entries(segment.id, &neighbors);
+        let mut view = View::load(store, segment, &entries);
+        let expected = match node == tree.get_root() {
+            true => Ok(vec![segment.root]),
+            false => compute_hashes(&tree, &[node], &mut view),
+        };
+        self.hash_blocks(store, earlier, &tree, node)?;
+        let actual = compute_hashes(&tree, &[node], &mut self.open_source(earlier, false));
+        // After a read error, the bytes are fetched.
+        if !actual.is_ok_and(|actual| expected.is_ok_and(|expected| expected == actual)) {
+            return Ok(false);
+        }
+        let siblings = tree.list_siblings(&leaves);
+        let hashes = compute_hashes(&tree, &siblings, &mut view).unwrap_or_default();
+        self.verified_hashes
+            .extend(siblings.into_iter().zip(hashes));
+        Ok(true)
+    }
+
+    /// Adds the nodes under `node` to `earlier_hashes`, so that later rounds read their bytes no more.
+    fn hash_blocks(
+        &mut self,
+        store: &WorkerStore,
+        earlier: &WorkerStore,
+        tree: &Tree,
+        node: Node,
+    ) -> Result<(), StoreError> {
+        for level in BLOCK_LEVEL..=node.level {
+            let shift = node.level - level;
+            let indexes = node.index << shift..(node.index + 1) << shift;
+            let mut nodes = Vec::from_iter(indexes.map(|index| Node { level, index }));
+            nodes.retain(|node| tree.contains(*node) && !self.earlier_hashes.contains_key(node));
+            let hashes = Mutex::new(Vec::new());
+            run_steps_in_parallel(&nodes, |&node| {
+                let result = compute_hashes(tree, &[node], &mut self.open_source(earlier, false));
+                (hashes.lock()).extend(result.into_iter().map(|hashes| (node, hashes[0])));
+                store.check_active()
+            })?;
+            self.earlier_hashes.extend(hashes.into_inner());
+        }
+        Ok(())
+    }
+
+    fn open_source<'a>(&'a self, earlier: &'a WorkerStore, is_for_proof: bool) -> EarlierFile<'a> {
+        EarlierFile {
+            comparison: self,
+            earlier,
+            is_for_proof,
+        }
+    }
+}
+
+/// The bytes of the earlier file, as a source for the new tree.
+struct EarlierFile<'a> {
+    comparison: &'a Comparison,
+    earlier: &'a WorkerStore,
+    /// Whether the verified hashes take precedence over those of the earlier bytes.
+    is_for_proof: bool,
+}
+
+impl TreeSource for EarlierFile<'_> {
+    type Error = io::Error;
+
+    fn get_stored_hash(&mut self, node: Node) -> io::Result<Option<Hash>> {
+        let verified = self.comparison.verified_hashes.get(&node);
+        let hash = verified.filter(|_| self.is_for_proof);
+        Ok(hash.or(self.comparison.earlier_hashes.get(&node)).copied())
+    }
+
+    fn read_bytes(&mut self, offsets: &RangeSet, output: &mut Vec<u8>) -> io::Result<()> {
+        let file = &self.comparison.file;
+        let Some(bounds) = offsets.bounds() else {
+            return Ok(());
+        };
+        if bounds.end > file.length {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        // One read serves all runs, which lie within one block.
+        let (start, mut end) = (output.len(), output.len());
+        output.resize(start + (bounds.end - bounds.start) as usize, 0);
+        let packed_offset = self.earlier.layout.get_packed_offset(file.id, bounds.start);
+        (self.earlier.payload).read(file.id, packed_offset, &mut output[start..])?;
+        for run in offsets {
+            let [from, to] =
+                [run.start, run.end].map(|offset| start + (offset - bounds.start) as usize);
+            output.copy_within(from..to, end);
+            end += to - from;
+        }
+        output.truncate(end);
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! Replaces the earlier output in one step, and recovers from a crash around that step.
+//!
+//! The payload is first renamed to `exchange-INODE`, so that the earlier output never has the name
+//! `payload`. After a crash, that entry is the future output if it still has that inode.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+
+use crate::files::{sync_directory, write_file};
+use crate::io_error::IoContext;
+use crate::worker::error::StoreError;
+use crate::worker::payload::Payload;
+use crate::worker::state::{OutputLock, StatePaths, StoredRequest, get_metadata, remove_path};
+
+const EXCHANGE_PREFIX: &str = "exchange-";
+
+impl OutputLock {
+    /// Durably makes the checked payload the output, and deletes the earlier one.
+    pub(in crate::worker) fn exchange_output(&self) -> Result<(), StoreError> {
+        let paths = &self.paths;
+        let payload = fs::metadata(&paths.payload).context("stat", &paths.payload)?;
+        // A file replaces another one in a single rename, and an index changes only without an output.
+        let needs_exchange = paths
+            .get_output_metadata()?
+            .is_some_and(|output| output.is_dir() || payload.is_dir())
+            && !self.has_output_index()?;
+        if !needs_exchange || !self.try_exchange(payload.ino())? {
+            self.install_output(&paths.payload, None)?;
+        }
+        remove_path(&paths.get_link_marker_path())
+    }
+
+    /// Returns false if the file system cannot exchange two entries, as NFS and Lustre cannot.
+    fn try_exchange(&self, payload_inode: u64) -> Result<bool, StoreError> {
+        let paths = &self.paths;
+        let path = (paths.directory).join(format!("{EXCHANGE_PREFIX}{payload_inode}"));
+        self.check_token()?;
+        paths.cancellation.check_active()?;
+        paths.remove_output_owner()?;
+        rename(&paths.payload, &path)?;
+        sync_directory(&paths.directory).context("fsync", &paths.directory)?;
+        if let Err(error) = renameat_with(CWD, &path, CWD, &paths.output, RenameFlags::EXCHANGE) {
+            rename(&path, &paths.payload)?;
+            return match error {
+                Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP => Ok(false),
+                _ => Ok(Err(error).context("replace", &paths.output)?),
+            };
+        }
+        self.sync_directories()?;
+        self.check_token()?;
+        paths.mark_output_owner(self.get_open_request())?;
+        paths.remove_previous_state()?;
+        remove_path(&path).map(|()| true)
+    }
+}
+
+impl StatePaths {
+    /// The marker exists while the payload may have hard links to the output.
+    fn get_link_marker_path(&self) -> PathBuf {
+        self.directory.join("update")
+    }
+
+    pub(super) fn mark_links(&self) -> Result<(), StoreError> {
+        let path = self.get_link_marker_path();
+        write_file(&path, &[]).context("write", &path)?;
+        Ok(sync_directory(&self.directory).context("fsync", &self.directory)?)
+    }
+
+    /// Removes the hard links of an unfinished update of `stored`, for a run that may write to any file.
+    pub(super) fn remove_links(&self, stored: Option<&StoredRequest>) -> Result<(), StoreError> {
+        let marker_path = self.get_link_marker_path();
+        if get_metadata(&marker_path)?.is_none() {
+            return Ok(());
+        }
+        if get_metadata(&self.payload)?.is_some_and(|payload| payload.is_dir()) {
+            let open = |stored| Payload::open_for_reading(&self.payload, stored);
+            match stored.map(open).transpose()? {
+                Some(Payload::Tree(tree)) => tree.remove_links()?,
+                _ => remove_path(&self.payload)?,
+            }
+        }
+        remove_path(&marker_path)
+    }
+
+    /// Reverts the renames of an update that has not replaced the output, or deletes what it has replaced.
+    pub(super) fn recover_exchange(&self) -> Result<(), StoreError> {
+        if get_metadata(&self.get_link_marker_path())?.is_none() {
+            return Ok(());
+        }
+        let has_payload = get_metadata(&self.payload)?.is_some();
+        for entry in self.directory.read_dir().context("list", &self.directory)? {
+            let entry = entry.context("list", &self.directory)?;
+            let (path, name) = (entry.path(), entry.file_name());
+            let name = name.to_string_lossy();
+            if name == "replaced" && has_payload && get_metadata(&self.output)?.is_none() {
+                rename(&path, &self.output)?;
+            } else if let Some(Ok(inode)) =
+                name.strip_prefix(EXCHANGE_PREFIX).map(str::parse::<u64>)
+            {
+                match get_metadata(&path)?.is_some_and(|metadata| metadata.ino() == inode) {
+                    true if !has_payload => rename(&path, &self.payload)?,
+                    _ => remove_path(&path)?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn rename(source: &Path, target: &Path) -> Result<(), StoreError> {
+    Ok(fs::rename(source, target).context("rename", source)?)
+}

@@ -1,0 +1,324 @@
+//! Updates of an earlier output.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use cep_layout::RangeSet;
+use cep_store::worker::{OutputForm, OutputLock, StoreError, WorkerStore, verify_output};
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore, SeedableRng};
+
+use crate::fixture::*;
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+fn generate_files(files: &[(&str, u64, usize)]) -> Files {
+    let generate =
+        |&(name, seed, length): &(&str, _, _)| (name.into(), generate_bytes(seed, length));
+    files.iter().map(generate).collect()
+}
+
+/// Returns the version of `files` whose segments `cut` derives from each length.
+fn create_cut_version(files: &Files, mut cut: impl FnMut(u64) -> Vec<RangeSet>) -> Version {
+    Version::from_files(files.iter().map(|(name, content)| {
+        let mut extents = cut(content.len() as u64);
+        extents.retain(|offsets| !offsets.is_empty());
+        (name.as_str(), content.clone(), extents)
+    }))
+}
+
+fn create_version(files: &Files) -> Version {
+    create_cut_version(files, |length| vec![(0..length).into()])
+}
+
+fn create_tree_output() -> Output {
+    let strip_prefix = String::new();
+    Output::new(OutputForm::Tree { strip_prefix })
+}
+
+fn open_update(
+    output: &Output,
+    version: &Version,
+    offsets: Option<&RangeSet>,
+) -> Result<WorkerStore, StoreError> {
+    let lock = OutputLock::acquire(&output.path, false)?.with_update(true);
+    output.open_locked(&version.select(offsets), lock)
+}
+
+/// Acts as the worker for `round_count` rounds: it pulls only what is neither held nor unverified.
+/// Returns the received bytes.
+fn run_rounds(store: &WorkerStore, version: &Version, round_count: usize) -> u64 {
+    let mut unverified = BTreeMap::<_, RangeSet>::new();
+    for (segment, spans) in store.get_unverified_leaves() {
+        let all_spans = unverified.entry(segment).or_default();
+        *all_spans = all_spans.union(&spans);
+    }
+    let mut received_bytes = 0;
+    for _ in 0..round_count {
+        while let Some(step) = store.verify_next().unwrap() {
+            let (spans, reported) = (
+                unverified.entry(step.segment),
+                step.intact.union(&step.damaged),
+            );
+            let spans = spans.or_default();
+            assert_eq!(reported.subtract(spans), RangeSet::new());
+            assert!(!step.intact.intersects(&step.damaged));
+            *spans = spans.subtract(&reported);
+        }
+        let is_last = !store.is_awaiting_probes();
+        for segment in store.layout().segments() {
+            let missing = get_missing_leaves(store, segment.id);
+            let missing = missing.subtract(unverified.entry(segment.id).or_default());
+            received_bytes += pull_block(store, version, segment.id, missing).unwrap();
+        }
+        if is_last {
+            assert!(unverified.values().all(RangeSet::is_empty));
+            break;
+        }
+    }
+    received_bytes
+}
+
+/// Runs a whole update, and returns the received bytes.
+fn run_update(output: &Output, version: &Version) -> Result<u64, StoreError> {
+    let store = open_update(output, version, None)?;
+    let received_bytes = run_rounds(&store, version, 20);
+    store.finish().map(|()| received_bytes)
+}
+
+fn read_files(root: &Path) -> Files {
+    let entries = walkdir::WalkDir::new(root).into_iter().map(Result::unwrap);
+    let files = entries
+        .filter(|entry| entry.file_type().is_file())
+        .map(|entry| {
+            let name = entry.path().strip_prefix(root).unwrap().to_str().unwrap();
+            (name.to_owned(), fs::read(entry.path()).unwrap())
+        });
+    files.collect()
+}
+
+#[track_caller]
+fn assert_output(output: &Output, expected: &Files) {
+    assert!(read_files(&output.path) == *expected);
+    verify_output(&output.path).unwrap();
+}
+
+#[test]
+fn update_links_unchanged_files_and_fetches_only_what_differs() {
+    let output = create_tree_output();
+    let mut files = generate_files(&[
+        ("d/kept", 1, 300_000),
+        ("empty", 0, 0),
+        ("grown", 2, 3_000_000),
+        ("old", 3, 100_000),
+        ("removed/a", 4, 10),
+    ]);
+    run_update(&output, &create_version(&files)).unwrap();
+    fs::set_permissions(&output.path, fs::Permissions::from_mode(0o750)).unwrap();
+    let get_inode = |name: &str| fs::metadata(output.path.join(name)).unwrap().ino();
+    let kept_inode = get_inode("d/kept");
+
+    let grown = files.get_mut("grown").unwrap();
+    grown[7] ^= 1;
+    grown.extend(generate_bytes(5, 50_000));
+    let content = files.remove("old").unwrap();
+    files.extend([
+        ("renamed".into(), content.clone()),
+        ("renamed2".into(), content),
+    ]);
+    files.remove("removed/a");
+    files.insert("new".into(), vec![1; 1000]);
+
+    // The last leaf of the earlier length is partial, and each probe is one leaf.
+    let expected_bytes = 1000 + 50_000 + 3_000_000 % 256 + 2 * 256;
+    assert_eq!(
+        run_update(&output, &create_version(&files)).unwrap(),
+        expected_bytes
+    );
+    assert_output(&output, &files);
+    assert_eq!(get_inode("d/kept"), kept_inode);
+    assert_ne!(get_inode("renamed"), get_inode("renamed2"));
+    assert_eq!(fs::metadata(&output.path).unwrap().mode() & 0o777, 0o750);
+
+    files.get_mut("grown").unwrap()[1_234_567] ^= 1;
+    assert!(run_update(&output, &create_version(&files)).unwrap() < 20_000);
+    fs::remove_file(output.path.join("new")).unwrap();
+    assert_eq!(run_update(&output, &create_version(&files)).unwrap(), 1000);
+    assert_output(&output, &files);
+}
+
+#[test]
+fn file_without_common_bytes_takes_one_round_of_probes() {
+    let output = create_tree_output();
+    let [earlier, later] = [1, 2].map(|seed| generate_files(&[("a", seed, 2_000_000)]));
+    run_update(&output, &create_version(&earlier)).unwrap();
+    let version = create_version(&later);
+    let store = open_update(&output, &version, None).unwrap();
+    assert_eq!(run_rounds(&store, &version, 2), 2_000_000);
+}
+
+#[test]
+fn packed_ranges_reuse_the_segments_that_have_not_changed() {
+    let output = Output::new(OutputForm::Packed);
+    let offsets = stride_offsets(1000, 700, 3000, 90_000);
+    let mut files = generate_files(&[("b", 1, 100_000), ("c", 2, 100_000)]);
+    for (name, expected_file_count) in [("d", 3), ("a", 1)] {
+        files.insert(
+            name.into(),
+            generate_bytes(expected_file_count + 2, 100_000),
+        );
+        let version = create_version(&files);
+        let store = open_update(&output, &version, Some(&offsets)).unwrap();
+        assert_eq!(
+            run_rounds(&store, &version, 1),
+            expected_file_count * offsets.count()
+        );
+        store.finish().unwrap();
+        let expected = files
+            .values()
+            .flat_map(|content| gather_bytes(content, &offsets));
+        assert!(output.read() == Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn no_change_of_the_user_is_lost_whenever_it_is_made() {
+    let earlier = generate_files(&[
+        ("changed", 1, 100_000),
+        ("kept", 2, 100_000),
+        ("removed", 3, 100_000),
+    ]);
+    let later = generate_files(&[
+        ("changed", 4, 100_000),
+        ("kept", 2, 100_000),
+        ("new", 5, 1000),
+    ]);
+    let edits: [fn(&Path); 3] = [
+        |path| {
+            let file = fs::File::options()
+                .create(true)
+                .write(true)
+                .truncate(false)
+                .open(path);
+            file.unwrap().write_all_at(b"edit", 50_000).unwrap();
+        },
+        |path| edit_or_create(path, |content| content.push(1)),
+        |path| {
+            fs::write(path.with_extension("tmp"), [7; 100_000]).unwrap();
+            fs::rename(path.with_extension("tmp"), path).unwrap();
+        },
+    ];
+    fn edit_or_create(path: &Path, edit: impl FnOnce(&mut Vec<u8>)) {
+        fs::File::options()
+            .create(true)
+            .append(true)
+            .open(path)
+            .unwrap();
+        edit_file(path, edit);
+    }
+    let version = create_version(&later);
+    for name in ["changed", "kept", "removed", "new", "own"] {
+        for (edit, is_during_update) in edits.iter().flat_map(|edit| [(edit, false), (edit, true)])
+        {
+            let output = create_tree_output();
+            run_update(&output, &create_version(&earlier)).unwrap();
+            let store = is_during_update.then(|| open_update(&output, &version, None).unwrap());
+            edit(&output.path.join(name));
+            let expected = read_files(&output.path);
+            let result = match store {
+                Some(store) => {
+                    run_rounds(&store, &version, 20);
+                    store.finish()
+                }
+                None => run_update(&output, &version).map(drop),
+            };
+            assert!(
+                matches!(result, Err(StoreError::OutputModified { .. })),
+                "{name}: {result:?}"
+            );
+            assert!(read_files(&output.path) == expected, "{name}");
+
+            // The remedy that the error names.
+            let moved_path = output.directory.path().join("moved");
+            fs::rename(output.path.join(name), &moved_path).unwrap();
+            run_update(&output, &version).unwrap();
+            assert_output(&output, &later);
+            assert!(fs::read(moved_path).unwrap() == expected[name], "{name}");
+        }
+    }
+}
+
+#[test]
+fn overwrite_after_an_interrupted_update_does_not_write_through_its_links() {
+    let output = create_tree_output();
+    let mut files = generate_files(&[("a", 1, 10_000)]);
+    run_update(&output, &create_version(&files)).unwrap();
+    files.insert("b".into(), vec![1; 10]);
+    let version = create_version(&files);
+    drop(open_update(&output, &version, None).unwrap());
+    let own_link = output.directory.path().join("own");
+    fs::hard_link(output.path.join("a"), &own_link).unwrap();
+    edit_file(&own_link, |content| content.fill(0));
+
+    complete(
+        &output.try_open(&version.select(None), true).unwrap(),
+        &version,
+    );
+
+    assert_output(&output, &files);
+    assert_eq!(fs::read(own_link).unwrap(), [0; 10_000]);
+}
+
+#[test]
+fn random_updates_and_interruptions_leave_one_whole_version() {
+    for seed in 0..12 {
+        let (mut random, output) = (StdRng::seed_from_u64(seed), create_tree_output());
+        let mut files = generate_files(&[("a", 1, 1_200_000), ("b/c", 2, 150_000)]);
+        run_update(&output, &create_version(&files)).unwrap();
+        let mut installed = files.clone();
+        for _ in 0..6 {
+            let name = ["a", "a", "b/c", "b/d/e", "f"][random.random_range(..5usize)];
+            let content = files.entry(name.into()).or_default();
+            let (position, bytes) = (
+                random.random_range(0..=content.len()),
+                generate_bytes(random.random(), random.random_range(..100_000usize)),
+            );
+            match random.random_range(0..4) {
+                0 => content.extend(bytes),
+                1 => content.truncate(position),
+                2 => (content[position..].iter_mut().zip(bytes)).for_each(|(old, new)| *old = new),
+                _ if name != "a" => drop(files.remove(name)),
+                _ => {}
+            }
+            let version = create_cut_version(&files, |length| {
+                let (all, cut) = (RangeSet::from(0..length), random.random_range(0..=length));
+                let first = match random.random_range(0..4) {
+                    0 => (0..cut).into(),
+                    1 => stride_offsets(0, 5000, 9000, cut),
+                    _ => all.clone(),
+                };
+                vec![first.clone(), all.subtract(&first)]
+            });
+            while random.random_bool(0.5) {
+                let store = open_update(&output, &version, None).unwrap();
+                run_rounds(&store, &version, random.random_range(0..3));
+                drop(store);
+                assert_output(&output, &installed);
+            }
+            if random.random_bool(0.7) {
+                run_update(&output, &version)
+                    .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+                installed = files.clone();
+                assert_output(&output, &installed);
+            }
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! A dataset that gains versions, and a mirror that follows `NAME@latest` with `cep get --update`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, ensure};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use super::cluster::{Cluster, OPERATION_TIMEOUT};
+use crate::blackbox::cli::{retry_operation, run_command, run_with_statuses};
+use crate::blackbox::dataset::generate_content;
+use crate::blackbox::service::Process;
+
+const STEP_COUNT: usize = 4;
+const STEP_BYTES: u64 = 400_000;
+
+type Files = BTreeMap<String, Vec<u8>>;
+
+struct Mirror<'a> {
+    cluster: &'a Cluster<'a>,
+    dataset: String,
+    output: PathBuf,
+    /// The content of each version, whose index is its name.
+    versions: Vec<Files>,
+    /// The version that the output had at the last check.
+    installed: Option<usize>,
+}
+
+/// Updates are killed, their holder restarts, and newer versions appear meanwhile. The mirror must
+/// always have one whole version, never go back, and receive little more than the new bytes.
+pub fn follow_latest(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let dataset = cluster.recorder.create_id("model");
+    let directory = cluster.directory.join(&dataset);
+    let mut mirror = Mirror {
+        cluster,
+        dataset,
+        output: directory.join("mirror"),
+        versions: Vec::new(),
+        installed: None,
+    };
+    let (mut files, seed) = (Files::new(), rng.random());
+    for step in 0..STEP_COUNT {
+        let mut history = generate_content(seed, &(0..(step as u64 + 2) * STEP_BYTES));
+        history[0] = step as u8;
+        files.insert("history".to_owned(), history);
+        files.insert(
+            format!("step-{step}"),
+            generate_content(rng.random(), &(0..STEP_BYTES)),
+        );
+        files.remove(&format!("step-{}", step.wrapping_sub(2)));
+        mirror.seal_files(&files, &directory.join(step.to_string()))?;
+        while rng.random_bool(0.6) {
+            mirror.kill_update(rng)?;
+        }
+        if step + 1 == STEP_COUNT || rng.random_bool(0.6) {
+            // The first run may complete an earlier version, which a killed run has begun.
+            if mirror.complete_update()? != step {
+                ensure!(
+                    mirror.complete_update()? == step,
+                    "{} is not the latest version",
+                    step
+                );
+            }
+        }
+    }
+    let _lock = cluster.scheduler_lock.lock();
+    for step in 0..STEP_COUNT {
+        let name = format!("{}@{step}", mirror.dataset);
+        retry_operation(OPERATION_TIMEOUT, || {
+            let mut command = cluster.cli.build_command("publisher", &["rm", &name]);
+            run_with_statuses(&cluster.operator, &mut command, &[0, 2])
+        })?;
+    }
+    Ok(fs::remove_dir_all(directory)?)
+}
+
+impl Mirror<'_> {
+    fn seal_files(&mut self, files: &Files, source: &Path) -> anyhow::Result<()> {
+        let (cluster, holder) = (self.cluster, &self.cluster.lone_holder);
+        let name = format!("{}@{}", self.dataset, self.versions.len());
+        fs::create_dir_all(source)?;
+        for (file_name, content) in files {
+            fs::write(source.join(file_name), content)?;
+        }
+        let _lock = cluster.scheduler_lock.lock();
+        retry_operation(OPERATION_TIMEOUT, || {
+            let mut command = cluster.cli.build_command("publisher", &["publish", &name]);
+            command.arg(source).arg("--node");
+            run_command(&holder.host, command.arg(holder.get_data_directory()))?;
+            cluster.run_operation("publisher", &["seal", &name], 0)
+        })?;
+        self.versions.push(files.clone());
+        Ok(())
+    }
+
+    fn build_update(&self) -> Command {
+        let alias = format!("{}@latest", self.dataset);
+        let arguments = ["get", &alias, "--update", "--json", "--output"];
+        let mut command = self.cluster.cli.build_command("reader", &arguments);
+        command.arg(&self.output);
+        command
+    }
+
+    fn kill_update(&mut self, rng: &mut StdRng) -> anyhow::Result<()> {
+        let mut command = self.build_update();
+        command.args(["--download-limit", "1MB"]);
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        let process = Process::spawn(&self.cluster.shared_worker, &mut command)?;
+        self.cluster.sleep_randomly(rng, 0.0..1.2);
+        if rng.random_bool(0.3) {
+            (self.cluster).restart_holder(&self.cluster.lone_holder, None)?;
+        }
+        drop(process);
+        self.check_output()
+    }
+
+    /// Returns the version that the update has installed.
+    fn complete_update(&mut self) -> anyhow::Result<usize> {
+        let (earlier, _lock) = (self.installed, self.cluster.scheduler_lock.lock());
+        let stdout = retry_operation(OPERATION_TIMEOUT, || {
+            run_command(&self.cluster.shared_worker, &mut self.build_update())
+        })?;
+        self.check_output()?;
+        let installed = self.installed.context("an update has left no output")?;
+        let summary: serde_json::Value =
+            serde_json::from_str(stdout.lines().last().unwrap_or_default())?;
+        ensure!(
+            summary["version"] == format!("{}@{installed}", self.dataset),
+            "the mirror has version {installed} after {summary}"
+        );
+        if let Some(earlier) = earlier {
+            let new_bytes = 2 * STEP_BYTES * (installed - earlier) as u64;
+            let received_bytes = summary["received_bytes"].as_u64().unwrap_or(u64::MAX);
+            ensure!(
+                received_bytes * 100 <= new_bytes * 105,
+                "the update from version {earlier} has {new_bytes} new bytes: {summary}"
+            );
+        }
+        Ok(installed)
+    }
+
+    fn check_output(&mut self) -> anyhow::Result<()> {
+        if self.installed.is_none() && !self.output.exists() {
+            return Ok(());
+        }
+        let mut files = Files::new();
+        for entry in fs::read_dir(&self.output).context("listing the mirror")? {
+            let entry = entry?;
+            files.insert(
+                entry.file_name().display().to_string(),
+                fs::read(entry.path())?,
+            );
+        }
+        let version = self.versions.iter().position(|expected| *expected == files);
+        ensure!(
+            version.is_some() && version >= self.installed,
+            "the mirror had version {:?}, and now has {version:?}",
+            self.installed
+        );
+        self.installed = version;
+        Ok(())
+    }
+}
