@@ -249,7 +249,20 @@ impl UnavailableRanges {
             )
         });
         let (byte_count, nodes) = (self.count_bytes(), self.describe_holders());
-        format!("{byte_count} bytes of {version} are unavailable{first}; {nodes}")
+        let cause = self.describe_cause();
+        format!("{byte_count} bytes of {version} are unavailable{first}; {nodes}{cause}")
+    }
+
+    /// Returns the end of a message that explains `corrupt` ranges, or nothing without any.
+    pub fn describe_cause(&self) -> String {
+        let mut parts = self.0.iter();
+        let corrupt = parts.find(|part| part.reason == UnavailableReason::Corrupt);
+        corrupt.map_or_else(String::new, |part| {
+            format!(
+                "; {:?} was modified after its publication, or its disk is faulty",
+                part.file
+            )
+        })
     }
 }
 

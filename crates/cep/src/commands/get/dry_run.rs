@@ -41,8 +41,9 @@ pub async fn assess_query(config: &Config, query: &Query) -> Result<Summary, Err
     let (lost_bytes, requested_bytes) = (unavailable.count_bytes(), layout.requested_bytes());
     let error = (lost_bytes > 0).then(|| {
         let message = format!(
-            "{lost_bytes} of {requested_bytes} requested bytes have no intact copy on a live node ({})",
- unavailable.describe_holders()
+            "{lost_bytes} of {requested_bytes} requested bytes have no intact copy on a live node ({}){}",
+            unavailable.describe_holders(),
+            unavailable.describe_cause()
         );
         Error::new(ErrorKind::Unavailable, message)
     });
