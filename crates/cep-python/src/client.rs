@@ -313,7 +313,7 @@ impl Client {
         paths: Vec<String>,
         patterns: Vec<PatternFields>,
         output: PathBuf,
-        (overwrite, update): (bool, bool),
+        overwrite_and_update: (bool, bool),
     ) -> PyResult<Operation> {
         let query = Query {
             version: parse_version(version)?,
@@ -325,7 +325,7 @@ impl Client {
             client,
             query,
             output,
-            (overwrite, update),
+            overwrite_and_update,
             false,
         ))
     }
