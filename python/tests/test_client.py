@@ -30,6 +30,18 @@ def test_publishes_seals_and_lists(cluster: LocalCluster) -> None:
     assert client.read(f"{version}/d/b") == b""
 
 
+def test_publishes_with_a_parent(cluster: LocalCluster) -> None:
+    client, node_directory = cluster.client, cluster.get_node_directory(0)
+    parent = cluster.publish_files({"b": b"12", "c": b"3", "d/e": b"4"})
+    version, source = f"{parent}.1", cluster.write_files({"a": b"5", "c": b"67"})
+    with pytest.raises(TypeError, match="list of paths"):
+        client.publish(version, source, node_directory, parent=parent, removed_paths="d")
+    client.publish(version, source, node_directory, parent=parent, removed_paths=["d"])
+    client.seal(version, expected_file_count=3)
+    assert [client.read(f"{version}/{name}") for name in "abc"] == [b"5", b"12", b"67"]
+    assert client.read(f"{parent}/c") == b"3"
+
+
 def test_seal_requires_every_part(cluster: LocalCluster) -> None:
     client, version = cluster.client, cluster.create_version_name()
     node_directory = cluster.get_node_directory(0)

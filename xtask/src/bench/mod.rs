@@ -1,5 +1,6 @@
 //! The `bench` subcommands.
 
+mod chain;
 mod cluster;
 mod control;
 mod files;
@@ -25,6 +26,8 @@ pub enum Benchmark {
     Versions(versions::Arguments),
     /// Measure the cost of a seal and a removal while versions accumulate.
     Seals(seals::Arguments),
+    /// Add one file to a large version again and again, and time the seals and the reads.
+    Chain(chain::Arguments),
     /// Seal a version of millions of files on real schedulers, and fail them over and restart them.
     Files(files::Arguments),
     /// Measure a holder's CPU cost of reading blocks and building proofs.
@@ -51,6 +54,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
         Benchmark::Publish(arguments) => publish::run_benchmark(&arguments),
         Benchmark::Versions(arguments) => versions::run_benchmark(&arguments),
         Benchmark::Seals(arguments) => seals::run_benchmark(&arguments),
+        Benchmark::Chain(arguments) => chain::run_benchmark(&arguments),
         Benchmark::Files(arguments) => files::run_benchmark(&arguments),
         Benchmark::Sessions(arguments) => sessions::run_benchmark(&arguments),
         Benchmark::Requests(arguments) => requests::run_benchmark(&arguments),

@@ -101,7 +101,8 @@ pub enum Disruption {
 impl<'a> Cluster<'a> {
     /// Starts the processes and publishes the versions. Faults may last for `duration` from then.
     /// Bit 0 of `seed` selects five replicas instead of three, bit 1 weak worker uplinks, and
-    /// bit 2 frequent snapshots, so that restarted replicas have to install one.
+    /// bit 2 frequent snapshots, so that restarted replicas have to install one. Bit 3 gives the version
+    /// of many files a parent.
     pub fn start(
         environment: &'a Environment,
         seed: u64,
@@ -191,7 +192,7 @@ impl<'a> Cluster<'a> {
             &["--snapshot-threshold", "1"]
         };
         cluster.start_schedulers(scheduler_hosts, options)?;
-        cluster.start_holders()?;
+        cluster.start_holders(seed & 8 != 0)?;
         cluster.deadline = Instant::now() + duration;
         Ok(cluster)
     }
@@ -220,15 +221,17 @@ impl<'a> Cluster<'a> {
         self.find_leader(OPERATION_TIMEOUT).map(drop)
     }
 
-    fn start_holders(&self) -> anyhow::Result<()> {
+    fn start_holders(&self, has_parent: bool) -> anyhow::Result<()> {
         self.holders
             .iter()
             .chain([&self.lone_holder])
             .try_for_each(Service::start)?;
-        self.holders
-            .iter()
-            .try_for_each(|holder| self.restore_holder(holder))?;
         for version in &self.versions {
+            if has_parent && version.is_tree() {
+                super::chains::publish_as_child(self, version)?;
+            } else {
+                (self.holders.iter()).try_for_each(|holder| self.restore_part(version, holder))?;
+            }
             self.recorder
                 .record(Event::Version(Version::clone(version)));
             retry_operation(OPERATION_TIMEOUT, || {
