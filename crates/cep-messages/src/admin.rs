@@ -310,7 +310,10 @@ pub struct VersionStatus {
     pub id: VersionId,
     /// `NAME@VERSION`.
     pub name: String,
+    /// The bytes that it has published itself, and that any version uses. The figures below count only those.
     pub byte_count: u64,
+    /// Its further bytes, which count under the ancestors that have published them.
+    pub inherited_bytes: u64,
     pub active_request_count: u64,
     pub availability: Option<Availability>,
     /// Consecutive slices of about equal size, in file order. Only the leader has maps.

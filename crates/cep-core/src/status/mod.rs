@@ -244,9 +244,10 @@ fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersi
     versions
         .into_iter()
         .map(|(active_request_count, sealed)| {
+            let view = state.catalog.get_view(sealed.info.id);
             let status = VersionStatus {
                 id: sealed.info.id,
-                name: match state.catalog.has_view(sealed.info.id) {
+                name: match view.is_some() {
                     true => sealed.info.name.to_string(),
                     // The name may have been sealed again.
                     false => format!(
@@ -255,6 +256,8 @@ fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersi
                     ),
                 },
                 byte_count: sealed.info.byte_count - sealed.count_bytes(&sealed.unused_segments),
+                inherited_bytes: view
+                    .map_or(0, |view| view.info.byte_count - sealed.info.byte_count),
                 active_request_count,
                 availability: None,
                 map: Vec::new(),

@@ -20,7 +20,11 @@ pub(super) fn render_version(version: &VersionStatus) -> Markup {
         h3 {
             (version.name) " "
             span.note {
-                (DecimalBytes(version.byte_count)) ", " (version.active_request_count) " active requests"
+                (DecimalBytes(version.byte_count))
+                @if version.inherited_bytes > 0 {
+                    " (+ " (DecimalBytes(version.inherited_bytes)) " inherited)"
+                }
+                ", " (version.active_request_count) " active requests"
                 @if let Some(bytes) = version.availability {
                     ", " (DecimalBytes(bytes.single_copy_bytes)) " with one copy, "
                     span.alert[bytes.unavailable_bytes > 0] {

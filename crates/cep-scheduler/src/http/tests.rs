@@ -28,6 +28,7 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
     let version = VersionStatus {
         target_copy_count: None,
         below_target_bytes: None,
+        inherited_bytes: 0,
         id: VersionId(2),
         name: "ocean@v1".to_owned(),
         byte_count: 900,

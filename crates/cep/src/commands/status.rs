@@ -66,6 +66,7 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
         json!({
             "name": version.name,
             "byte_count": version.byte_count,
+            "inherited_bytes": version.inherited_bytes,
             "active_request_count": version.active_request_count,
             "single_copy_bytes": version.availability.map(|bytes| bytes.single_copy_bytes),
             "unavailable_bytes": version.availability.map(|bytes| bytes.unavailable_bytes),
@@ -258,9 +259,13 @@ fn format_version(version: &VersionStatus) -> [String; 5] {
         Some(bytes) => [bytes.single_copy_bytes, bytes.unavailable_bytes].map(format_bytes),
         None => ["unknown"; 2].map(str::to_owned),
     };
+    let mut size = format_bytes(version.byte_count);
+    if version.inherited_bytes > 0 {
+        size += &format!(" (+ {} inherited)", format_bytes(version.inherited_bytes));
+    }
     [
         version.name.clone(),
-        format_bytes(version.byte_count),
+        size,
         single_copy,
         unavailable,
         version.active_request_count.to_string(),

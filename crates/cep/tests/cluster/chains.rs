@@ -242,6 +242,7 @@ fn only_the_last_user_frees_pinned_copies_also_on_a_late_node_and_an_old_disk() 
     wait_until("a status without lost bytes", || {
         let versions = cluster.get_status()["versions"].as_array().unwrap().clone();
         versions.len() == 3
+            && versions[0]["inherited_bytes"] == 2 * FILE_BYTES
             && versions
                 .iter()
                 .all(|version| version["unavailable_bytes"] == 0)
