@@ -359,9 +359,10 @@ impl Catalog {
 fn find_removed_files(version: &impl FileTable, parent: &Parent) -> Result<RangeSet, CallError> {
     let find_files = |path: &String| match version.resolve_path(path) {
         Some(PathEntry::File(file)) => Ok(file.into()..u64::from(file) + 1),
-        Some(PathEntry::Directory(files)) if !path.is_empty() => {
-            Ok(files.start.into()..files.end.into())
-        }
+        _ if cep_layout::trim_path(path).is_empty() => Err(CallError::Invalid(format!(
+            "cannot remove {path:?}: it is the root directory; publish without --parent instead"
+        ))),
+        Some(PathEntry::Directory(files)) => Ok(files.start.into()..files.end.into()),
         _ => Err(CallError::NotFound(format!(
             "cannot remove {path:?}: it does not exist in the parent {}",
             parent.name

@@ -151,9 +151,12 @@ impl<'a> Job<'a> {
         }
     }
 
-    /// Works on the segments of the version `used_by`, or of all versions. Each counts once.
-    pub(super) async fn run(&self, used_by: Option<VersionId>) -> Result<Outcome, Error> {
-        let versions = &cep_session::catalog::list_layers(self.client, used_by).await?;
+    /// Works on the segments of the layers `versions` that the version `used_by` uses, or that any does.
+    pub(super) async fn run(
+        &self,
+        versions: &[VersionInfo],
+        used_by: Option<VersionId>,
+    ) -> Result<Outcome, Error> {
         let mut batches = self.collect_batches(versions, used_by).await?;
         loop {
             let mut outcome = self.process_batches(&mut batches).await?;

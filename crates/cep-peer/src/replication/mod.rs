@@ -69,7 +69,7 @@ pub async fn drain_node(
 ) -> Result<Outcome, Error> {
     let drain = call_catalog!(client, ReplicationCall::StartDrain(node).into() => Draining);
     Job::new(client, Goal::Drain { node, drain }, progress)
-        .run(None)
+        .run(&catalog::list_layers(client, None).await?, None)
         .await
 }
 
@@ -91,7 +91,21 @@ pub async fn replicate_version(
     copy_count: usize,
     progress: &Mutex<Progress>,
 ) -> Result<Outcome, Error> {
+    replicate_layers(client, name, copy_count, false, progress).await
+}
+
+/// Like [`replicate_version`]. With `skips_inherited`, it covers only the bytes that were published into
+/// `name`, and neither hashes nor copies those of its parent.
+pub async fn replicate_layers(
+    client: &SchedulerClient,
+    name: &VersionName,
+    copy_count: usize,
+    skips_inherited: bool,
+    progress: &Mutex<Progress>,
+) -> Result<Outcome, Error> {
     let version = resolve_as_operator(client, name).await?;
+    let mut layers = catalog::list_layers(client, Some(version)).await?;
+    layers.retain(|layer| !skips_inherited || layer.id == version);
     let nodes = list_nodes(client).await?;
     let node_count = nodes.values().filter(|entry| entry.drain.is_none()).count();
     if copy_count > node_count {
@@ -100,7 +114,7 @@ pub async fn replicate_version(
         )));
     }
     Job::new(client, Goal::Replicate { copy_count }, progress)
-        .run(Some(version))
+        .run(&layers, Some(version))
         .await
 }
 
@@ -112,7 +126,10 @@ pub async fn scrub_version(
 ) -> Result<Outcome, Error> {
     let version = resolve_as_operator(client, name).await?;
     Job::new(client, Goal::Scrub, progress)
-        .run(Some(version))
+        .run(
+            &catalog::list_layers(client, Some(version)).await?,
+            Some(version),
+        )
         .await
 }
 

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use cep_layout::VersionName;
-use cep_peer::replication::replicate_version;
+use cep_peer::replication::replicate_layers;
 
 use super::replication_report::report_job;
 use crate::arguments::ConfigArguments;
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// The number of copies on live nodes that are not draining, published files included
     #[arg(long, value_name = "N")]
     copies: NonZeroUsize,
+    /// Cover only the bytes that the version has not inherited from its parent
+    #[arg(long)]
+    skip_inherited: bool,
     /// Print the progress and the result as JSON lines
     #[arg(long)]
     json: bool,
@@ -30,12 +33,21 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let Arguments {
         version,
         copies,
+        skip_inherited,
         json,
     } = &arguments;
     let nodes = crate::terminal::format_count(copies, "node");
-    let success = format!("Every byte of {version} is on at least {nodes}");
+    let bytes = if *skip_inherited { "new byte" } else { "byte" };
+    let success = format!("Every {bytes} of {version} is on at least {nodes}");
     report_job(*json, &success, async |progress| {
-        Ok(replicate_version(&config.create_client()?, version, copies.get(), progress).await?)
+        Ok(replicate_layers(
+            &config.create_client()?,
+            version,
+            copies.get(),
+            *skip_inherited,
+            progress,
+        )
+        .await?)
     })
     .await
 }

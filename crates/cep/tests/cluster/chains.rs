@@ -159,6 +159,7 @@ fn child_has_the_content_and_the_digest_of_the_same_parts_without_a_parent() {
         ("sea@v1 c --parent ocean@v1", "must be a version of sea"),
         ("ocean@v4 c --parent ocean@v9", "ocean@v9 does not exist"),
         ("ocean@v4 c --parent ocean@v4", "ocean@v4 does not exist"),
+        ("ocean@v4 --parent ocean@v1 --remove /", "is the root"),
         ("ocean@v3 --parent ocean@v2 --remove b", "is sealed"),
     ] {
         cluster
@@ -206,7 +207,12 @@ fn only_the_last_user_frees_pinned_copies_also_on_a_late_node_and_an_old_disk() 
     seal_files(&cluster, "v1", 0, &[("a", 1), ("b", 2), ("c", 3)], "");
     assert_eq!(replicate("v1"), 3 * FILE_BYTES);
     seal_files(&cluster, "v2", 0, &[("b", 4)], "--parent ocean@v1");
-    assert_eq!(replicate("v2"), FILE_BYTES);
+    let summary = run_json(&cluster, "replicate ocean@v2 --copies 2 --skip-inherited");
+    assert_eq!(
+        [&summary["total_bytes"], &summary["copied_bytes"]],
+        [FILE_BYTES; 2]
+    );
+    assert_eq!(replicate("v2"), 0);
     publish_files(&cluster, "v3", 0, &[("c", 5)], "--parent ocean@v2");
     cluster.kill("node-1");
     copy_directory(&cluster, "cluster/node-1", "old-disk");
