@@ -1,13 +1,11 @@
 //! Adapts the planner's effort to the CPU time that it has.
 //!
 //! The number of requests does not predict that time: one that unites the tasks of a host costs as
-//! much as a hundred. A busy leader first shrinks its searches, which costs little. Only then does it
-//! lengthen the rounds. See `journal/planner-effort.md`.
+//! much as a hundred. A busy leader shrinks its searches, which costs little. It lengthens the rounds
+//! only while receivers wait for it. See `journal/planner-effort.md`.
 
 /// The share of its time for which the leader's thread should be busy.
 const TARGET_UTILIZATION: f64 = 0.5;
-/// The utilization from which rounds grow if the searches have their least size.
-const MAX_UTILIZATION: f64 = 0.8;
 const MAX_SEARCH_DIVISOR: f64 = 32.0;
 /// The least time over which the utilization is measured.
 const MIN_WINDOW_S: f64 = 0.1;
@@ -28,7 +26,6 @@ pub struct LeaderLoad {
     pub search_divisor: f64,
     /// The factor by which rounds are longer.
     pub overload_factor: f64,
-    utilization: f64,
     /// The start of the current measurement, and the busy time since.
     window_start: Option<f64>,
     busy_s: f64,
@@ -41,7 +38,6 @@ impl Default for LeaderLoad {
         Self {
             search_divisor: 1.0,
             overload_factor: 1.0,
-            utilization: 0.0,
             window_start: None,
             busy_s: 0.0,
             min_queue_delay_s: None,
@@ -63,8 +59,8 @@ impl LeaderLoad {
         let elapsed_s = now - *self.window_start.get_or_insert(now);
         if elapsed_s >= MIN_WINDOW_S {
             self.window_start = Some(now);
-            self.utilization = (std::mem::take(&mut self.busy_s) / elapsed_s).min(1.0);
-            let factor = match self.utilization / TARGET_UTILIZATION {
+            let utilization = (std::mem::take(&mut self.busy_s) / elapsed_s).min(1.0);
+            let factor = match utilization / TARGET_UTILIZATION {
                 ratio @ 1.0.. => ratio.powf((elapsed_s / MIN_WINDOW_S).min(2.0)),
                 ratio => ratio.max(0.5).powf(elapsed_s / RECOVERY_S),
             };
@@ -73,8 +69,7 @@ impl LeaderLoad {
         // Longer rounds have fewer assignments, so an overloaded leader loses precision and not
         // throughput.
         let delay_rounds = self.min_queue_delay_s.take().unwrap_or(0.0) / round_s;
-        let is_overloaded = delay_rounds > MAX_QUEUE_DELAY_ROUNDS
-            || self.search_divisor >= MAX_SEARCH_DIVISOR && self.utilization > MAX_UTILIZATION;
+        let is_overloaded = delay_rounds > MAX_QUEUE_DELAY_ROUNDS;
         let is_useful = assignment_count < MAX_ASSIGNMENT_COUNT;
         let growth = OVERLOAD_GROWTH.powf(if is_overloaded && is_useful {
             1.0
@@ -90,25 +85,35 @@ mod tests {
     use super::*;
 
     #[test]
-    fn searches_shrink_before_rounds_grow_and_both_recover() {
+    fn searches_shrink_while_the_thread_is_busy() {
         let (mut load, mut now) = (LeaderLoad::default(), 0.0);
         load.update_factors(now, 1.0, 0.0);
-        let mut run_ticks = |tick_count, utilization: f64, assignment_count| {
+        let mut run_ticks = |tick_count, utilization: f64| {
             for _ in 0..tick_count {
                 now += 0.125;
                 load.record_busy_time(0.125 * utilization);
-                load.update_factors(now, 1.0, assignment_count);
+                load.update_factors(now, 1.0, 0.0);
             }
-            (load.search_divisor.round(), load.overload_factor.round())
+            load.search_divisor.round()
         };
-        assert_eq!(run_ticks(100, 0.45, 4.0), (1.0, 1.0));
-        assert_eq!(run_ticks(3, 1.0, 4.0), (13.0, 1.0));
-        assert_eq!(run_ticks(100, 0.7, 4.0), (MAX_SEARCH_DIVISOR, 1.0));
-        assert_eq!(
-            run_ticks(20, 1.0, 4.0),
-            (MAX_SEARCH_DIVISOR, MAX_OVERLOAD_FACTOR)
-        );
-        assert_eq!(run_ticks(32, 1.0, 40.0), (MAX_SEARCH_DIVISOR, 1.0));
-        assert_eq!(run_ticks(40, 0.1, 4.0), (1.0, 1.0));
+        assert_eq!(run_ticks(100, 0.45), 1.0);
+        assert_eq!(run_ticks(3, 1.0), 13.0);
+        assert_eq!(run_ticks(100, 0.7), MAX_SEARCH_DIVISOR);
+        assert_eq!(run_ticks(40, 0.1), 1.0);
+    }
+
+    #[test]
+    fn a_standing_queue_lengthens_the_rounds_unless_assignments_are_fragments() {
+        let mut load = LeaderLoad::default();
+        let mut run_ticks = |delay_s, assignment_count| {
+            for _ in 0..30 {
+                load.record_queue_delay(delay_s);
+                load.update_factors(0.0, 1.0, assignment_count);
+            }
+            load.overload_factor
+        };
+        assert_eq!(run_ticks(0.1, 4.0), 1.0);
+        assert_eq!(run_ticks(0.5, 4.0), MAX_OVERLOAD_FACTOR);
+        assert_eq!(run_ticks(0.5, 40.0), 1.0);
     }
 }

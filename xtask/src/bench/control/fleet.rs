@@ -37,6 +37,8 @@ pub type PeerIndex = usize;
 pub enum Action {
     Open(PeerIndex),
     Report(PeerIndex, Report),
+    /// Sends the same report for each of an agent's tasks.
+    ReportAll(Range<PeerIndex>, Report),
     /// Commits the completion of a request.
     Finish(PeerIndex),
     Close(PeerIndex),
@@ -141,12 +143,16 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    /// Starts all tasks of the jobs at time 0.
-    pub fn start_tasks(&mut self) {
+    /// Starts all tasks of the jobs at time 0, and returns them. The driver opens their sessions.
+    pub fn start_tasks(&mut self) -> Vec<PeerIndex> {
+        let mut started = Vec::new();
         for peer in self.arguments.holders..self.processes.len() {
             match self.site.get_request(peer - self.arguments.holders).start {
                 Some(time) => self.timers.push(Reverse((time, Timer::Start(peer)))),
-                None => self.start_process(peer),
+                None => {
+                    self.processes[peer].is_running = true;
+                    started.push(peer);
+                }
             }
         }
         let timers = [
@@ -156,6 +162,7 @@ impl<'a> Fleet<'a> {
         ];
         let timers = timers.into_iter();
         (self.timers).extend(timers.filter_map(|(time, timer)| Some(Reverse((time?, timer)))));
+        started
     }
 
     fn start_process(&mut self, peer: PeerIndex) {
@@ -427,16 +434,13 @@ impl<'a> Fleet<'a> {
             && let Some(report) = self.tasks[index].poll_report(now)
         {
             let is_delegated = self.arguments.agents && matches!(report, WorkerReport::Download(_));
-            let senders = match is_delegated {
-                true => self.find_delegated(peer),
-                false => peer..peer + 1,
+            let (tasks, report) = (self.find_delegated(peer), Report::Worker(report));
+            let (report_count, action) = match is_delegated {
+                true => (tasks.len(), Action::ReportAll(tasks, report)),
+                false => (1, Action::Report(peer, report)),
             };
-            self.measurements.report_count += senders.len() as u64;
-            let reports = senders
-                .clone()
-                .zip(std::iter::repeat_n(report, senders.len()));
-            (self.actions)
-                .extend(reports.map(|(peer, it)| Action::Report(peer, Report::Worker(it))));
+            self.measurements.report_count += report_count as u64;
+            self.actions.push_back(action);
         }
         if self.tasks[index].missing.is_empty() && !self.processes[peer].is_complete {
             self.complete_receiver(now, peer);

@@ -32,7 +32,9 @@ pub fn run_model(arguments: &Arguments, site: &Site) -> Result<()> {
     };
     model.scheduler.elect_leader(Duration::ZERO);
     (0..arguments.holders).for_each(|holder| model.register_peer(holder));
-    model.fleet.start_tasks();
+    for peer in model.fleet.start_tasks() {
+        model.register_peer(peer);
+    }
     let (mut now, mut sample_at, mut sampled_cpu_s) = (Duration::ZERO, SAMPLE_INTERVAL, 0.0);
     while model.fleet.count_incomplete() > 0 && now < arguments.time_limit {
         now = model.run_event(now);
@@ -119,6 +121,9 @@ impl Model<'_> {
         match action {
             Action::Open(peer) => self.register_peer(peer),
             Action::Report(peer, report) => self.send_input(peer, SessionInput::Report(report)),
+            Action::ReportAll(peers, report) => {
+                peers.for_each(|peer| self.send_input(peer, SessionInput::Report(report.clone())));
+            }
             Action::Finish(_) => {}
             Action::Close(peer) => {
                 self.send_input(peer, SessionInput::Close);

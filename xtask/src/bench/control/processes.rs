@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use cep_messages::session::{Outcome, Registration, Report};
@@ -28,6 +29,7 @@ use crate::usage::read_thread_cpu_seconds;
 const SCHEDULER_COUNT: usize = 3;
 const USER_COUNT: usize = 50;
 const MAX_BATCH_EVENTS: usize = 1024;
+const OPENED_SESSION_COUNT: usize = 512;
 
 enum SessionCommand {
     Report(Report),
@@ -103,7 +105,9 @@ async fn run_fleet(arguments: &Arguments, site: &Site, cluster: &Cluster) -> Res
     for (peer, event) in batch.drain(..) {
         fleet.handle_event(start.elapsed(), peer, event);
     }
-    fleet.start_tasks();
+    // The sessions open in batches, so that this thread meanwhile handles the events of the first.
+    let mut unopened = fleet.start_tasks().into_iter();
+    let mut max_lag = Duration::ZERO;
     while fleet.count_incomplete() > 0 && start.elapsed() < arguments.time_limit {
         let now = start.elapsed();
         for (peer, event) in batch.drain(..) {
@@ -121,6 +125,15 @@ async fn run_fleet(arguments: &Arguments, site: &Site, cluster: &Cluster) -> Res
             };
             match action {
                 Action::Open(peer) => sessions[peer] = open(peer, fleet.create_registration(peer)),
+                Action::ReportAll(peers, report) => {
+                    // This thread could not wake a hundred thousand sessions per second.
+                    let senders = Vec::from_iter(sessions[peers].iter().flatten().cloned());
+                    tokio::spawn(async move {
+                        for sender in senders {
+                            let _ = sender.send(SessionCommand::Report(report.clone()));
+                        }
+                    });
+                }
                 Action::Report(peer, report) => send(peer, SessionCommand::Report(report)),
                 Action::Finish(peer) => send(peer, SessionCommand::Finish),
                 Action::Close(peer) => sessions[peer] = None,
@@ -134,15 +147,23 @@ async fn run_fleet(arguments: &Arguments, site: &Site, cluster: &Cluster) -> Res
                 }
             }
         }
+        for peer in unopened.by_ref().take(OPENED_SESSION_COUNT) {
+            sessions[peer] = open(peer, fleet.create_registration(peer));
+        }
+        max_lag = max_lag.max(start.elapsed() - now);
         if now >= sample_at {
             sample_at += SAMPLE_INTERVAL;
             let earlier = std::mem::replace(&mut cpu_times, read_cpu_times(cluster));
             let usage;
             (leader, usage) = describe_leader(&earlier, &cpu_times);
+            let lag_ms = std::mem::take(&mut max_lag).as_millis();
+            let usage = format!("longest step of the generator {lag_ms} ms; {usage}");
             measurements::print_sample(&mut fleet, now, &usage);
         }
         tokio::select! {
+            biased;
             _ = events.recv_many(&mut batch, MAX_BATCH_EVENTS) => {}
+            () = std::future::ready(()), if unopened.len() > 0 => {}
             () = sleep_until(start + fleet.poll_timeout().min(sample_at)) => {}
         }
     }

@@ -26,7 +26,7 @@ pub struct Transfer {
 
 pub struct Task {
     pub missing: RangeSet,
-    held: RangeSet,
+    selected: RangeSet,
     held_count: u64,
     pub cell_bytes: f64,
     pub transfers: Vec<Transfer>,
@@ -52,8 +52,8 @@ impl Task {
     pub fn new(missing: RangeSet, byte_count: u64, bytes_per_s: u64) -> Self {
         Self {
             cell_bytes: byte_count as f64 / missing.count().max(1) as f64,
+            selected: missing.clone(),
             missing,
-            held: RangeSet::new(),
             held_count: 0,
             transfers: Vec::new(),
             last_assignment: None,
@@ -145,6 +145,7 @@ impl Task {
 
     /// Receives the cells that have arrived by `now`.
     pub fn receive_cells(&mut self, now: Duration) {
+        let mut arrived = Vec::new();
         for transfer in self.transfers.iter_mut().filter(|it| it.starts_at <= now) {
             let cells = &mut transfer.assignment.cells;
             let remaining_s = transfer.ends_at.saturating_sub(now).as_secs_f64();
@@ -159,16 +160,14 @@ impl Task {
                 remaining_count -= range.end - range.start;
             }
             let ranges = cells.iter_within(0..end);
-            let arrived = RangeSet::from_iter(ranges.flat_map(|it| self.missing.iter_within(it)));
-            if !arrived.is_empty() {
-                self.held_count += arrived.count();
-                for range in &arrived {
-                    self.missing.remove(range.clone());
-                    self.held.insert(range.clone());
-                    self.progress.completed_cells.insert(range);
-                }
-            }
+            arrived.extend(ranges.flat_map(|it| self.missing.iter_within(it)));
             cells.remove(0..end);
+        }
+        if !arrived.is_empty() {
+            let arrived = RangeSet::from_iter(arrived);
+            self.held_count += arrived.count();
+            self.missing = self.missing.subtract(&arrived);
+            self.progress.completed_cells = self.progress.completed_cells.union(&arrived);
         }
         self.received_bytes.record_value(now, self.get_held_bytes());
         let result_count = self.progress.ended_assignments.len();
@@ -204,7 +203,7 @@ impl Task {
         WorkerReport::Snapshot(Snapshot {
             can_stage: false,
             missing_cells: self.missing.clone(),
-            held_cells: self.held.clone(),
+            held_cells: self.selected.subtract(&self.missing),
             assignments: Vec::from_iter(self.transfers.iter().map(|it| it.assignment.clone())),
             last_assignment: self.last_assignment,
             held_bytes: self.get_held_bytes(),
