@@ -105,3 +105,28 @@ The planner does not know that this link is slow, since it lowers an estimate on
 
 So the target of 10 s for the mean wait of `disjoint` is missed by default. Not tried: give the planner the path's rate that workers already report for the status, and order
 no job in which some request has no slack.
+
+## A second attempt
+
+`experiments/ordered-requests.patch` has three changes. A worker reports whether its pulls wait in its sources or on its path, so that the planner learns of a slow link behind a saturated
+holder. A job is ordered only while its sources need longer than its workers' links. A request is deferred only if it has shown half of the rate that it needs.
+
+The link model. In the first two columns, a worker of 100 or 125 kB/s decides the makespan, and shares a holder with 8 fast ones.
+
+| Rule | It starts 0.3 s late | It starts with them | `disjoint`, seeds 1 to 4: over the class bound; mean wait |
+|---|---|---|---|
+| No order | 41.9 s | 49.8 s | 1.024; 12.8 s |
+| Order, as with the setting today | 42.0 s | 60.7 s | |
+| And the reported rate | **51.6 s** | 58.4 s | |
+| And only if the sources limit the job | 42.1 s | 60.0 s | 1.036; 10.2 s |
+| And deferral only with a shown rate; two constants retuned | 42.0 s | 50.4 s | 1.042; 9.7 s |
+
+The reported rate alone made it worse: the job's remaining time and its round grow, and so do the bursts. The second column had another cause, which was not known: the slow worker was deferred for 10 s before it had been measured.
+
+The last row protects the slow worker, but `finish_time_ignores_slowest_link.py` still failed in 3 of 6 runs, and passed 4 of 4 beside them without the order. Two failures were in the variant with a slow and a fast
+holder (predictions of 1.4 and 3.0 times the true time), which has no slow worker. So the prediction must first be made independent of the order. The order also costs 2% of the makespan, and stays off.
+
+## The paused holder
+
+The model reproduces it: requests of 1 MiB that start within 1.3 s of the pause take 2.9 to 3.0 s, and later ones 0.23 s. A larger budget for the second source changed nothing. By the code, a second source takes no
+leaves that are in flight, and a request this small has pulls in flight until its own `MIN_STALL_TIMEOUT` of 2.5 s. Not tried: release those pulls once a probe is unanswered and the leader has named a second source.

@@ -281,6 +281,7 @@ impl Assignments {
                 let is_silent = reported_at.max(assignment.due_at) < silent_since;
                 let is_late_in_network = network.is_measured
                     && !is_silent
+                    && !network.is_downlink_busy(now, time_scale, key)
                     && assignment.is_late_downstream(now, time_scale, network);
                 for load in &mut assignment.loads {
                     if is_late_in_network {

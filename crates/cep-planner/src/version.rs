@@ -41,6 +41,18 @@ impl Version {
         self.storage.get_stored_cells(&self.layout, region)
     }
 
+    /// Returns the stored cells of `region` whose replicas all satisfy `predicate`.
+    pub fn select_exclusive_cells(
+        &self,
+        region: RegionId,
+        predicate: impl Fn(&&Replica) -> bool,
+    ) -> CellMask {
+        let others = self.get_replicas(region).iter().filter(|it| !predicate(it));
+        others.fold(self.get_stored_cells(region), |cells, it| {
+            cells & !it.intact
+        })
+    }
+
     /// Returns those `cells` whose first copy the flow does not give to other holders only.
     pub fn select_planned(&self, holder: PeerKey, region: RegionId, cells: CellMask) -> CellMask {
         let parts = self.storage.iter_classes(&self.layout, region, cells);

@@ -13,6 +13,7 @@ use crate::network::Network;
 use crate::peers::PeerKey;
 use crate::stages::is_union_stage_working;
 use crate::state::State;
+use crate::storage::Replica;
 use crate::time_scale::TimeScale;
 use crate::version::Version;
 
@@ -108,7 +109,8 @@ impl<'a> Router<'a> {
     }
 
     /// Returns those `cells` of the region `id` that a worker takes only from stages, because a union
-    /// stage has them or is obtaining them. A receiver that has long been idle takes any source.
+    /// stage has them or is obtaining them. A receiver that has long been idle takes any source, and
+    /// so does every receiver while a holder of the cells is idle.
     pub fn select_united_cells(&self, id: RegionId, cells: CellMask) -> CellMask {
         let (state, region) = (self.state, self.get_region(id));
         let is_urgent = self.is_replacement || self.budget.rounds >= RECOVERY_BUDGET_ROUNDS;
@@ -123,7 +125,13 @@ impl<'a> Router<'a> {
             .fold(0, |united, cells| united | cells);
         match united {
             0 => 0,
-            _ => united & self.version.get_stored_cells(id),
+            _ => {
+                let is_busy = |replica: &&Replica| {
+                    let uplink = self.network.get_uplink(replica.holder);
+                    uplink.get_total_backlog_s() >= self.time_scale.round_s
+                };
+                united & self.version.select_exclusive_cells(id, is_busy)
+            }
         }
     }
 

@@ -14,12 +14,15 @@ use crate::cells::{self, CellCounts, CellMask, RegionId};
 use crate::index::{Region, Role};
 use crate::peers::PeerKey;
 use crate::state::{Output, State};
+use crate::storage::Replica;
 pub use unions::is_union_stage_working;
 
 /// The number of times that a holder must be able to send its stage in the remaining time.
 const MIN_SEND_COUNT: f64 = 6.0;
 /// The demand of a region's waiters over their own upload capacity from which they need help.
 const MIN_DEMAND_SHARE: f64 = 0.85;
+/// The price of a holder from which its cells are hot with 2 waiters, and not only with 4.
+const SCARCE_HOLDER_PRICE: f64 = 1.5;
 /// The number of receivers that each staged copy serves at most.
 const FAN_OUT: u32 = 128;
 const MAX_STAGE_COUNT: usize = 8;
@@ -296,9 +299,16 @@ impl Stages {
             .filter_map(|offset| {
                 let index = (start + offset) % regions.len();
                 let region = regions[index].as_deref()?;
-                let cells = region.waiters.counts.select_at_least(2)
-                    & version.get_stored_cells(index as RegionId);
-                (cells != 0).then_some((index as RegionId, region, cells))
+                let (id, counts) = (index as RegionId, &region.waiters.counts);
+                let mut cells = counts.select_at_least(1) & version.get_stored_cells(id);
+                if cells & !counts.select_at_least(2) != 0 {
+                    let is_scarce = |replica: &&Replica| {
+                        state.network.get_uplink(replica.holder).price >= SCARCE_HOLDER_PRICE
+                    };
+                    cells &=
+                        counts.select_at_least(2) | version.select_exclusive_cells(id, is_scarce);
+                }
+                (cells != 0).then_some((id, region, cells))
             })
             .take(MAX_REGION_COUNT)
             .filter_map(|(index, region, cells)| {

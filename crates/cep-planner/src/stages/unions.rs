@@ -29,7 +29,7 @@ const MAX_WAITER_COUNT: usize = 96;
 const MAX_TOTAL_STAGE_COUNT: usize = 1024;
 /// The number of relays of a cell up to which it is staged.
 const MAX_RELAY_COUNT: u32 = 2;
-/// The number of cells that are sampled together, and that go to one host.
+/// The number of cells that go to one host.
 const SLICE_CELL_COUNT: u32 = 8;
 const SAMPLED_WAITER_COUNT: usize = 16;
 /// The share of a slice's bytes from which it is staged whole.
@@ -48,19 +48,17 @@ struct Overlap {
 }
 
 impl Overlap {
-    /// Tests some waiters against 64 random leaves of a random slice of `cells`.
+    /// Tests some waiters against 64 random leaves of `cells`. A few cells may have so few runs that
+    /// some waiter has nearly all of another's by chance.
     fn estimate(
         state: &State,
         version: VersionId,
         (id, region): (RegionId, &Region),
         cells: CellMask,
     ) -> Self {
-        let skipped_count = state.sampler.draw_index(cells.count_ones() as usize) as u32;
-        let first_bit = (cells & !cells::take_cells(cells, 0, skipped_count)).trailing_zeros();
-        let slice = cells::take_cells(cells, first_bit, SLICE_CELL_COUNT);
-        let runs = Vec::from_iter(state.versions[&version].layout.iter_runs(id, slice));
+        let runs = Vec::from_iter(state.versions[&version].layout.iter_runs(id, cells));
         let leaves: [_; u64::BITS as usize] = std::array::from_fn(|index| {
-            let Cell { file, offsets, .. } = &runs[index % runs.len()];
+            let Cell { file, offsets, .. } = &runs[index * runs.len() / u64::BITS as usize];
             let distance = state.sampler.draw_fraction() * (offsets.end - offsets.start) as f64;
             let start = (offsets.start + distance as u64) / LEAF_BYTES * LEAF_BYTES;
             (*file, start..start + LEAF_BYTES)
@@ -71,7 +69,7 @@ impl Overlap {
                 mask << 1 | u64::from(extent.is_some_and(|extent| extent.overlaps(leaf)))
             })
         };
-        let selections = list_selections(state, region, slice);
+        let selections = list_selections(state, region, cells);
         let sampled = state.sampler.sample(&selections, SAMPLED_WAITER_COUNT);
         let masks: SmallVec<[u64; SAMPLED_WAITER_COUNT]> = sampled.map(select_leaves).collect();
         let (mut needed_count, mut covered_count, mut union) = (0, 0, 0);

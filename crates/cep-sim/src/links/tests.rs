@@ -249,6 +249,21 @@ fn requests_that_share_no_bytes_finish_in_turn() {
     );
 }
 
+#[test]
+fn an_idle_holder_stages_what_two_weak_relays_need_from_a_scarce_one() {
+    let workers = Vec::from_iter((0..8).map(|index| json!([[index / 2 * 2 * MB, 2 * MB]])));
+    let holders = [json!([[0, 8 * MB]]), json!([[8 * MB, MB]])];
+    let mut workload = build_workload(&holders, &workers, json!([]));
+    workload.dataset_bytes = 9 * MB;
+    workload.holders[1].upload_bytes_per_s = (20 * MB).try_into().unwrap();
+    workload.holders[1].download_bytes_per_s = (20 * MB).try_into().unwrap();
+    for worker in &mut workload.workers {
+        worker.upload_bytes_per_s = (MB / 25).try_into().unwrap();
+    }
+    let summary = run(&workload, vec![0]);
+    assert!(summary.stage_sent_bytes > 2 * MB, "{summary:?}");
+}
+
 /// Returns 24 workers that each select a third of 2,000 records, from one holder.
 fn build_irregular_workload(holder_bytes_per_s: u64, faults: Value) -> Workload {
     use rand::{Rng, SeedableRng};
