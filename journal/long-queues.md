@@ -75,6 +75,8 @@ A log of each worker's reasons for a suspicion showed the second cause in a fail
 | 14 s | 7 of 7 | 55 to 61% | 4 to 10 s | 2, both from a suspicion that preceded the pause |
 | 120 s | 3 of 3 | 57 to 62% | 8 to 9 s | All |
 
+Those two suspicions probably concerned a node that had lost its session. Its admitted receivers pull without an assignment, and did not tell the leader of its answers. They do now; the gain was not measured.
+
 **Temporary reports remain in a long pause.** With no replica, each of 96 workers would need a reply of each of 6 holders within 20 s. At 290 bytes for a ping, that is 70% of the link
 before any retransmission. A ping over UDP would cost a third of that and have no SYN-ACKs, but passes no TCP tunnel. Not tried.
 
@@ -93,6 +95,7 @@ The link model at scale `small`, 8 workloads with 2 seeds each, against 8dccc11:
 
 - Unthrottled pings have no backoff before their first reply, because a report must be withdrawn within 10 s. 96 workers and 6 holders offer 25 kB/s or more. If nothing has throttled the holders,
   an unbounded queue can grow until heartbeats are 20 s apart. An untried fix: the replicas know each heartbeat's delay, so workers could space their pings by it.
-- `cep-core/src/monitor` has 1,008 lines without its tests, its module file and the adapter for block lists, of which about 790 are code, and 9 durations. The limit is 900 lines.
-  Each remaining rule has a test, so meeting it means dropping one: successors at an address, forwarded lists, or withdrawals of queued holders.
+- `cep-core/src/monitor` has about 1,050 lines without its tests, its module file and the adapter for block lists, and 9 durations. The limit is 900 lines.
+  Each remaining rule has a test, so meeting it means dropping rules. Successors at an address, withdrawals of queued holders, shared trust, the credit of a replaced watcher and refusals
+  beside a truncated list have about 20 lines each, so all five would not suffice, and each prevents a false or late report.
 - A holder cannot open a connection to a replica while its round trip exceeds 8 s.

@@ -115,3 +115,13 @@ about 18 s long, and it runs at most one step of the planner in each pass of tha
 | 81,000,048, `worker-link` | The holders are throttled, but relays and stages are not. Probes, late answers and failed assignments between workers fill their shared link |
 
 With the fix above, at 42f2d55, no new seed had a violation: 100,000 from 85,000,000, 100,000 with streams from 84,000,000, and 2,000 of each overload scenario from 86,000,000.
+
+A later trace of the second seed found a queue of about 10 minutes. Probably each timeout of a relay brings an assignment from another, and so a handshake and a window, whatever the
+worker's own link can carry. In one minute near the end, sources sent 4,396 replies to probes and 72 responses. The model overstates those: it sends each probe that waited for a handshake, up to 74 at once,
+which the real pool merges. Untried: a limit on a worker's sources that owe late pulls, and a probe interval that grows with the silence.
+The first stall may be the model's: the real thread runs one step for every two events of a batch, and the model only one for the batch.
+
+## A waiter skipped its ping
+
+Seed 110,008,568, 1 of 10,000. No replica had ever answered the worker, so it suspected its throttled holder 8 s after its start, just after the leader had crashed. For 8 more seconds it still shared
+the rate of pings with the other waiters, although no leader passed on their replies. Its first ping came together with the report. Waiters now share that rate only while the leader's last list is under 3 s old.

@@ -183,20 +183,20 @@ impl Worker {
     pub(super) fn verify_throttled_nodes(&mut self, now: Duration, monitor: &mut HolderMonitor) {
         let period = (now.as_millis() as u64 + self.seed % PING_INTERVAL_MS) / PING_INTERVAL_MS;
         let is_due = std::mem::replace(&mut self.throttled.ping_period, period) + 1 == period;
-        let (sources, verdict) = (self.leader.queued_nodes.values(), self.watch.get_verdict());
+        let verdict = self.watch.get_verdict();
         if is_due && self.throttled.is_ping_allowed(now, self.seed) {
             let suspects = self.watch.iter_suspect_holders(&verdict.unsupported);
             let mut pinged =
                 Vec::from_iter(suspects.filter_map(|node| self.leader.queued_nodes.get(&node)));
             let turn = period + self.seed / PING_INTERVAL_MS;
-            if self.leader.has_leader(now) {
+            if self.leader.is_current(now) {
                 pinged
                     .retain(|it| turn.is_multiple_of(it.waiter_count.div_ceil(PING_COUNT).max(1)));
             } else {
                 if pinged.is_empty() {
-                    let waited = now.saturating_sub(self.throttled.expires_at);
+                    let (origin, seed) = (self.throttled.expires_at, self.seed);
                     let has_turn =
-                        |it: &_| waited >= get_turn_delay(it, DOUBLING_PERIOD, self.seed);
+                        |it: &_| now >= origin + get_turn_delay(it, DOUBLING_PERIOD, seed);
                     pinged.extend(self.throttled.iter_queued().filter(|it| has_turn(it)));
                 }
                 // No leader passes on another worker's reply, so each worker pings one node.
@@ -210,7 +210,7 @@ impl Worker {
                 self.throttled.pinged_at = Some(now);
             }
         }
-        let answered = sources.filter(|source| {
+        let answered = self.throttled.sources.values().filter(|source| {
             source.is_unresponsive && monitor.has_replied(source.node, 2 * CHECK_INTERVAL)
         });
         let addresses = Vec::from_iter(answered.map(|source| source.address));

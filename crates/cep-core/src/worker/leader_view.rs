@@ -41,7 +41,7 @@ impl LeaderView {
     }
 
     /// Returns whether the last list of lost cells is recent enough to rely on.
-    fn is_current(&self, now: Duration) -> bool {
+    pub fn is_current(&self, now: Duration) -> bool {
         now < self.planned_at + QUERY_INTERVAL
     }
 

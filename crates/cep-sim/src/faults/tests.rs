@@ -171,6 +171,7 @@ fn seeds_with_rare_faults_keep_every_promise() {
         run_streams(25_019_378, None),
         run_streams(41_004_523, None),
         run_seed(74_015_574, None),
+        run_seed(110_008_568, None),
         run_streams(83_041_801, None),
         run_streams(61_025_476, None),
         run_streams(73_000_249, None),

@@ -123,6 +123,25 @@ fn queued_worker_corrects_a_leader_that_suspects_a_responsive_node() {
 }
 
 #[test]
+fn worker_that_pulls_without_an_assignment_corrects_the_leader_too() {
+    let mut scenario = Scenario::new();
+    let source = ThrottledSource {
+        node: NodeId(1),
+        address: get_source(1).address,
+        is_admitted: true,
+        is_unresponsive: true,
+        waiter_count: 1,
+        receiver_count: 1,
+        has_announced: false,
+    };
+    scenario.lost_cells = Some(SECOND_CELLS.into());
+    (scenario.worker).handle_command(scenario.now, WorkerCommand::Throttled(vec![source]));
+    scenario.run(5 * SECOND, &serve_all);
+    let report = Action::Report(WorkerReport::Answers(vec![source.address]));
+    assert!(scenario.count_actions(|action| *action == report) > 0);
+}
+
+#[test]
 fn throttle_does_not_postpone_the_report_of_a_suspect_node() {
     let mut scenario = Scenario::new();
     scenario.set_fault(1, Fault::Paused);
@@ -246,6 +265,30 @@ fn waiters_of_a_long_queue_admit_themselves_later_without_a_leader() {
         assert_eq!((count_pulls(&scenario), count_reports(&scenario)), (0, 0));
         scenario.run(duration_s * SECOND, &serve_all);
         scenario.assert_complete();
+    }
+}
+
+#[test]
+fn waiter_pings_in_time_if_no_replica_has_ever_answered() {
+    for seed in (0..24_000).step_by(1_000) {
+        let mut scenario = Scenario::new();
+        let source = ThrottledSource {
+            node: NodeId(1),
+            address: get_source(1).address,
+            is_admitted: false,
+            is_unresponsive: false,
+            waiter_count: 600,
+            receiver_count: 1 << 20,
+            has_announced: false,
+        };
+        (scenario.worker.seed, scenario.has_replica) = (seed + 600_000, false);
+        for _ in 0..8 {
+            (scenario.worker).handle_command(scenario.now, WorkerCommand::Throttled(vec![source]));
+            scenario.run(SECOND, &serve_all);
+        }
+        scenario.lost_cells = None;
+        scenario.run(20 * SECOND, &serve_all);
+        assert_eq!(count_reports(&scenario), 0, "seed={seed}");
     }
 }
 
