@@ -167,14 +167,15 @@ def check_output(output: Path, task: Task, source: Path) -> None:
 
 
 def read_host_memory() -> int:
-    """Return the anonymous memory of the processes in the host's network namespace."""
+    """Return the anonymous and shared memory of the processes in the host's network namespace."""
     namespace, byte_count = os.stat("/run/netns/host").st_ino, 0
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError, IndexError):
             if (process / "ns/net").stat().st_ino == namespace:
-                byte_count += 1024 * int(
-                    (process / "status").read_text().partition("RssAnon:")[2].split()[0]
-                )
+                status = (process / "status").read_text()
+                # Two processes map each shared buffer of an agent.
+                for field, factor in (("RssAnon:", 1024), ("RssShmem:", 512)):
+                    byte_count += factor * int(status.partition(field)[2].split()[0])
     return byte_count
 
 

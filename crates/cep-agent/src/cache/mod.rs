@@ -10,12 +10,13 @@ mod slabs;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
-use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
+use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord, VersionId};
 use cep_messages::cache::{CHUNK_LEAF_COUNT, iter_chunk_indexes};
-use cep_proof::ProofError;
+use cep_proof::{ProofError, get_covering_leaves};
 use cep_store::cache::CachedBlock;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -39,6 +40,15 @@ pub(crate) trait Observer: Send + Sync {
     fn handle_eviction(&self, _block: &Block) {}
 }
 
+/// A leaf of a version, in the order of segment IDs.
+type LeafKey = (SegmentId, u64);
+
+struct ObserverEntry {
+    /// The bounds of its selection. Most of a host's observers are skipped without an access to them.
+    span: Range<LeafKey>,
+    observer: Weak<dyn Observer>,
+}
+
 pub(crate) struct Cache {
     capacity_bytes: u64,
     state: Mutex<State>,
@@ -49,7 +59,7 @@ struct State {
     slabs: Slabs,
     /// The blocks that have leaves in each chunk.
     chunks: BTreeMap<(VersionId, SegmentId, u64), Vec<Arc<Block>>>,
-    observers: FxHashMap<VersionId, Vec<Weak<dyn Observer>>>,
+    observers: FxHashMap<VersionId, Vec<ObserverEntry>>,
     block_count: u64,
 }
 
@@ -84,14 +94,25 @@ impl Cache {
         self.disk.is_some()
     }
 
-    /// Tells `observer` of each later change of `version`, until it is dropped.
-    pub fn add_observer(&self, version: VersionId, observer: Weak<dyn Observer>) {
+    /// Tells `observer` of each later change within the bounds of `layout`, until it is dropped.
+    pub fn add_observer(&self, layout: &RequestLayout, observer: Weak<dyn Observer>) {
+        let get_leaves = |record: &SegmentRecord| {
+            (
+                record.id,
+                get_covering_leaves(layout.get_selected_extent(record.id).bounds()),
+            )
+        };
+        let segments = layout.segments();
+        let [first, last] =
+            [segments.first(), segments.last()].map(|it| it.map(get_leaves).unwrap_or_default());
+        let span = (first.0, first.1.start)..(last.0, last.1.end);
         let mut state = self.state.lock();
-        state.observers.retain(|_, observers| {
-            observers.retain(|observer| observer.strong_count() > 0);
-            !observers.is_empty()
+        state.observers.retain(|_, entries| {
+            entries.retain(|entry| entry.observer.strong_count() > 0);
+            !entries.is_empty()
         });
-        state.observers.entry(version).or_default().push(observer);
+        let entries = state.observers.entry(layout.version().id).or_default();
+        entries.push(ObserverEntry { span, observer });
     }
 
     /// Verifies and stores `payload`, which has the nonempty `leaves` with a proof up to the root.
@@ -222,10 +243,14 @@ impl Cache {
 }
 
 impl State {
-    fn notify_observers(&self, version: VersionId, notify: impl Fn(&dyn Observer)) {
-        let observers = self.observers.get(&version).into_iter().flatten();
-        observers
-            .filter_map(Weak::upgrade)
+    fn notify_observers(&self, block: &Block, notify: impl Fn(&dyn Observer)) {
+        let (segment, leaves) = (block.record.id, block.get_bounds());
+        let entries = self.observers.get(&block.version).into_iter().flatten();
+        entries
+            .filter(|it| {
+                it.span.start < (segment, leaves.end) && (segment, leaves.start) < it.span.end
+            })
+            .filter_map(|entry| entry.observer.upgrade())
             .for_each(|observer| notify(&*observer));
     }
 
@@ -256,9 +281,7 @@ impl State {
                 .or_default()
                 .push(block.clone());
         }
-        self.notify_observers(version, |observer| {
-            observer.handle_insertion(&block, origin)
-        });
+        self.notify_observers(&block, |observer| observer.handle_insertion(&block, origin));
         block
     }
 
@@ -272,7 +295,7 @@ impl State {
                 self.chunks.remove(&key);
             }
         }
-        self.notify_observers(block.version, |observer| observer.handle_eviction(block));
+        self.notify_observers(block, |observer| observer.handle_eviction(block));
     }
 
     /// Forgets the blocks that have lost their slabs, except those that `disk` will write first.
@@ -281,9 +304,7 @@ impl State {
             if let Storage::Memory { source, .. } = &block.storage
                 && let Some(source) = source.upgrade().filter(|source| source.is_cached())
             {
-                self.notify_observers(block.version, |observer| {
-                    observer.handle_insertion(&source, None)
-                });
+                self.notify_observers(&source, |observer| observer.handle_insertion(&source, None));
             } else if disk.is_some_and(|disk| disk.offer_block(&block)) {
                 continue;
             }

@@ -170,7 +170,7 @@ impl GroupReceiver {
             events: sender,
         });
         let observer: Weak<CacheStore> = Arc::downgrade(&store);
-        host.cache.add_observer(layout.version().id, observer);
+        host.cache.add_observer(layout, observer);
         let blocks = store.list_blocks();
         let share = Share::new(
             upstream.client.endpoint().identity().get_owner(),

@@ -157,8 +157,7 @@ pub(crate) async fn serve_subscription(
     host.subscriptions.set(token, Some(subscription.clone()));
     let _registration = Registration(token, subscription.clone());
     let observer: Weak<Subscription> = Arc::downgrade(&subscription);
-    host.cache
-        .add_observer(subscription.layout.version().id, observer);
+    host.cache.add_observer(&subscription.layout, observer);
     writer.send(&subscription.get_status(token)).await?;
     let add_task = || credential.receivers.add_task(subscription.clone());
     let mut is_prefetching = subscription.add_needed(&needed);

@@ -56,7 +56,8 @@ impl Stream {
     }
 
     /// Admits the steps for which the cursor has made room, and returns their end if there are any.
-    fn advance_window(&mut self, layout: &RequestLayout) -> Option<u64> {
+    /// Consumed steps stay only if the stream `is_relay`.
+    fn advance_window(&mut self, layout: &RequestLayout, is_relay: bool) -> Option<u64> {
         let ahead = self.steps.iter().rev();
         let ahead = ahead.take_while(|step| step.offsets.end > self.cursor);
         let mut ahead_bytes: u64 = ahead.map(|step| step.wire_bytes).sum();
@@ -68,7 +69,7 @@ impl Stream {
             (end, ahead_bytes) = (step.offsets.end, ahead_bytes + step.wire_bytes);
             self.steps.push_back(step);
         }
-        let retained_offset = self.find_start(self.window_bytes);
+        let retained_offset = self.find_start(if is_relay { self.window_bytes } else { 0 });
         self.steps.retain(|step| step.offsets.end > retained_offset);
         self.has_moved |= end > start;
         (end > start).then_some(end)
@@ -156,7 +157,7 @@ impl Worker {
         (stream.cursor, stream.consumed_at) = (cursor, now);
         self.progress_at = self.progress_at.max(now);
         let positions = &self.coverage.positions;
-        if let Some(end) = stream.advance_window(positions.layout()) {
+        if let Some(end) = stream.advance_window(positions.layout(), self.delegation.is_none()) {
             self.coverage.deferred = positions.select_from_packed_offset(end);
             self.may_pull = true;
             if self.is_low_on_work() {

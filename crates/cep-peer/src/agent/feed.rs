@@ -26,8 +26,6 @@ use super::protocol::{BlockFrame, DemandChange, Status, StreamDemand, Subscribe}
 use crate::Holders;
 use crate::pull::Receiver;
 
-/// The limit of the window of a stream in its own memory. The rest of its window is in the agent's cache.
-pub(crate) const DELEGATED_WINDOW_BYTES: u64 = 8 << 20;
 /// A task gives up its agents when none has vouched for this long. A report is due 12 s later, and
 /// its own detector needs [`SUSPICION_TIMEOUT`].
 const MAX_DOUBT: Duration = Duration::from_secs(11);
@@ -36,6 +34,12 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 /// A request gets a further thread that stores blocks for each of this many bytes, up to the limit.
 const BYTES_PER_THREAD: u64 = 256 << 20;
 const MAX_THREAD_COUNT: usize = 6;
+
+/// Returns the limit of the window of a stream of `requested_bytes` in its own memory. The rest of its
+/// window is in the agent's cache. A larger one needs fewer round trips, and more page faults.
+pub(crate) fn select_task_window(requested_bytes: u64) -> u64 {
+    (requested_bytes / 32).clamp(2 << 20, 8 << 20)
+}
 
 pub(crate) struct Feed {
     pub agent: Agent,

@@ -30,7 +30,7 @@ use super::waiting::LeaderWait;
 use super::{
     AliasKey, Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell,
 };
-use crate::agent::{DELEGATED_WINDOW_BYTES, Feed};
+use crate::agent::{Feed, select_task_window};
 use crate::pool::Pool;
 use crate::pull::Receiver;
 
@@ -157,7 +157,7 @@ pub(super) async fn start(
         let mut max_window_bytes = u64::MAX;
         if is_delegated {
             worker.delegate();
-            max_window_bytes = DELEGATED_WINDOW_BYTES;
+            max_window_bytes = select_task_window(layout.requested_bytes());
         }
         match window_bytes {
             Some(window_bytes) => {
@@ -171,7 +171,7 @@ pub(super) async fn start(
     // The address to advertise is that of the connection to a leader.
     let mut advertised_ip = None;
     if has_leader && !request.peer.no_relay && !is_delegated {
-        let lookup = find_advertised_ip(&startup_client, &request.peer);
+        let lookup = Box::pin(find_advertised_ip(&startup_client, &request.peer));
         let limit = was_acknowledged.then_some(RERUN_TIMEOUT);
         advertised_ip = match wait.wait_for_call(limit_call(&client, lookup, limit)).await {
             Err(error) if was_acknowledged && error.kind() == ErrorKind::Retry => None,
@@ -216,7 +216,7 @@ pub(super) async fn start(
             job: request.peer.job.clone(),
             download_limit: request.peer.download_limit,
             window_bytes,
-            task_window_bytes: DELEGATED_WINDOW_BYTES,
+            task_window_bytes: select_task_window(layout.requested_bytes()),
             age: Stopwatch::start_at(wait.get_waited()),
         };
         let delegation = Delegation::new(feed, client, registration, &request.peer);
@@ -248,8 +248,14 @@ async fn open_store(
     wait: &LeaderWait<'_>,
     cancellation: Cancellation,
 ) -> Result<Opened, Error> {
-    let resolve_query =
-        |limit| wait.wait_for_call(limit_call(client, request.query.resolve(client), limit));
+    // Each enclosing future has several copies of this one, which would cost a process 100 page faults.
+    let resolve_query = |limit| {
+        wait.wait_for_call(limit_call(
+            client,
+            Box::pin(request.query.resolve(client)),
+            limit,
+        ))
+    };
     if let Destination::Stream(options) = &request.destination {
         let query = options.skip_prefix(resolve_query(None).await?)?;
         return Ok(query.map_or(Opened::Empty, |query| {
