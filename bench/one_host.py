@@ -43,7 +43,7 @@ proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range; proxy_cac
 proxy_http_version 1.1; proxy_set_header Connection ""; proxy_pass https://origin; }} }} }}"""
 
 Task = tuple[float, int, int]  # start_s, offset, length
-STREAM_CASES = ("streams", "same-streams")
+STREAM_CASES = ("streams", "same-streams", "null-streams")
 # The consumer of a stream. It fails unless it gets the number of bytes in its argument.
 COUNT_BYTES = 'test "$("$@" | wc -c)" = "$0"'
 
@@ -130,10 +130,12 @@ def count_distinct_bytes(tasks: list[Task]) -> int:
     return total
 
 
-def build_task_command(system: str, task: Task, root: Path, output: Path | None) -> list[object]:
-    """Return the command that writes the range of `task` to `output`, or else to a pipe."""
+def build_task_command(
+    system: str, case: str, task: Task, root: Path, output: Path | None
+) -> list[object]:
+    """Return the command that writes the range of `task` to `output`, or else to stdout."""
     _, offset, length = task
-    prefix = [] if output else ["sh", "-c", COUNT_BYTES, length]
+    prefix = [] if output or case == "null-streams" else ["sh", "-c", COUNT_BYTES, length]
     return [*prefix, *build_read_command(system, offset, length, root, output or "-")]
 
 
@@ -196,8 +198,8 @@ def sample_memory(samples: list[int]) -> Iterator[None]:
         thread.join()
 
 
-def measure_run(system: str, tasks: list[Task], root: Path, is_stream: bool) -> dict[str, float]:
-    directory = root / "host"
+def measure_run(system: str, tasks: list[Task], root: Path, case: str) -> dict[str, float]:
+    directory, is_stream = root / "host", case in STREAM_CASES
     directory.mkdir()
     daemon: list[object] = ["sleep", "infinity"]
     if system == "nginx":
@@ -210,9 +212,13 @@ def measure_run(system: str, tasks: list[Task], root: Path, is_stream: bool) -> 
         started_at, processes = time.monotonic(), []
         for index, task in enumerate(tasks):
             output = None if is_stream else directory / str(index)
-            command = [*ON_HOST, *build_task_command(system, task, root, output)]
+            command = [*ON_HOST, *build_task_command(system, case, task, root, output)]
             time.sleep(max(0, started_at + task[0] - time.monotonic()))
-            processes.append(subprocess.Popen([str(x) for x in command], stderr=subprocess.DEVNULL))
+            processes.append(
+                subprocess.Popen(
+                    [str(x) for x in command], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+                )
+            )
         statuses = [process.wait() for process in processes]
         makespan_s = time.monotonic() - started_at
     cpu_s, link_bytes = read_child_cpu_s() - cpu_before_s, read_link_bytes() - bytes_before
@@ -275,7 +281,7 @@ def main() -> None:
         for repeat in range(arguments.repeats + 1):  # The first run of each system is a warm-up.
             for system, results in runs.items():
                 tasks = generate_tasks(case, arguments, arguments.seed + repeat)
-                results.append(measure_run(system, tasks, root, case in STREAM_CASES))
+                results.append(measure_run(system, tasks, root, case))
         for system, (_, *results) in runs.items():
             columns = {
                 key: sorted(round(result[key], 2) for result in results) for key in results[0]

@@ -1,7 +1,7 @@
 //! The receiver of some tasks. It goes on relaying from the cache after they have ended.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use cep_core::monitor::CHECK_INTERVAL;
@@ -26,6 +26,8 @@ use crate::subscription::Subscription;
 /// The shortest interval between two updates of the demand, and its ratio to the time of one.
 const MIN_DEMAND_INTERVAL: Duration = Duration::from_millis(2);
 const DEMAND_INTERVAL_FACTOR: u32 = 20;
+/// An idle receiver lasts this share of its replacement delay, which bounds the leader's work for a host.
+const IDLE_DELAY_DIVISOR: u32 = 8;
 /// How long a retired receiver lets its pulls, and those of its children, finish.
 const DRAIN_DURATION: Duration = Duration::from_secs(1);
 /// A receiver without tasks ends when it has answered no pull for this long.
@@ -37,7 +39,8 @@ pub(crate) struct Group {
     pub(super) footprint: Footprint,
     pub peer: PeerId,
     pub(super) replacement_delay: Duration,
-    pub(super) replaceable_at: Instant,
+    replaceable_at: Mutex<Instant>,
+    receiver: OnceLock<Weak<Receiver>>,
     /// Among them are tasks that have ended or moved to another group.
     tasks: Mutex<Vec<Arc<Subscription>>>,
     pub demand_changed: Notify,
@@ -64,7 +67,8 @@ impl Group {
             footprint,
             peer: AgentRegistration::derive_peer(rand::random()),
             replacement_delay,
-            replaceable_at: Instant::now() + replacement_delay,
+            replaceable_at: Mutex::new(Instant::now() + replacement_delay),
+            receiver: OnceLock::new(),
             tasks: Mutex::default(),
             demand_changed: Notify::new(),
             group_changed,
@@ -72,6 +76,24 @@ impl Group {
             is_intact: AtomicBool::new(true),
             retirement: CancellationToken::new(),
         })
+    }
+
+    pub(super) fn get_replaceable_at(&self) -> Instant {
+        *self.replaceable_at.lock()
+    }
+
+    /// Ends its replacement delay if its receiver has nothing to pull, and so no assignment to lose.
+    /// Returns whether it has.
+    pub(super) fn expedite_if_idle(&self, now: Instant) -> bool {
+        let mut replaceable_at = self.replaceable_at.lock();
+        let max_advance = self.replacement_delay - self.replacement_delay / IDLE_DELAY_DIVISOR;
+        let is_expedited = (now..now + max_advance).contains(&replaceable_at)
+            && (self.receiver.get().and_then(Weak::upgrade))
+                .is_some_and(|receiver| !receiver.inspect(Worker::has_open_demand));
+        if is_expedited {
+            *replaceable_at = now;
+        }
+        is_expedited
     }
 
     /// Makes it pull for `task`, unless it has been retired.
@@ -228,6 +250,7 @@ impl GroupReceiver {
             deferred: RangeSet::new(),
         };
         receiver.update_demand();
+        let _ = (receiver.group.receiver).set(Arc::downgrade(&receiver.attachment.receiver));
         Some(receiver)
     }
 
@@ -256,7 +279,12 @@ impl GroupReceiver {
             if now >= checked_at + CHECK_INTERVAL {
                 checked_at = now;
                 // The shares of the tasks change with their number, and a position may have left its flight.
-                is_stale |= self.is_active;
+                is_stale |= self.is_active
+                    || self
+                        .attachment
+                        .receiver
+                        .inspect(Worker::get_completion)
+                        .is_none();
                 self.update_status();
             }
             if is_stale && now >= updatable_at {
@@ -328,7 +356,13 @@ impl GroupReceiver {
         };
         self.attachment.receiver.update(|worker, _| {
             worker.set_demand(demand);
-            worker.set_free_bytes(free_bytes);
+            // Without tasks, only the positions that were in flight stay missing. If their pulls end
+            // without them, a child would wait for the next pull until its deferral times out.
+            worker.set_free_bytes(if tasks.is_empty() {
+                u64::MAX
+            } else {
+                free_bytes
+            });
             (self.group.is_intact).fetch_and(worker.is_cached_or_missing(), Ordering::Relaxed);
         });
     }

@@ -6,7 +6,7 @@
 //!
 //! The first task of a group does not wait. A later one joins if the receiver covers it, and otherwise the
 //! group is replaced. That loses its assignments, so each replacement collects tasks for twice as long as
-//! the last.
+//! the last, unless the receiver runs out of work.
 
 mod group;
 mod layouts;
@@ -19,7 +19,7 @@ use cep_peer::internal::Pool;
 use cep_session::{SchedulerClient, run_blocking};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Host;
@@ -92,10 +92,12 @@ async fn form_groups(
             .iter()
             .filter(|group| !waiting.is_empty() || group.has_lost_task());
         let due_at = due
-            .map(|group| group.replaceable_at)
+            .map(|group| group.get_replaceable_at())
             .filter(|&time| time > planned_at)
             .min();
+        let has_waiting_task = !waiting.is_empty();
         tokio::select! {
+            () = wait_for_idle_group(&groups), if has_waiting_task => {}
             _ = arrivals.recv_many(&mut waiting, usize::MAX) => {}
             () = group_changed.notified() => {}
             () = sleep_until(due_at.unwrap_or(planned_at)), if due_at.is_some() => {}
@@ -141,6 +143,17 @@ async fn form_groups(
     }
 }
 
+/// Returns once one of `groups` has become replaceable before its time.
+async fn wait_for_idle_group(groups: &[Arc<Group>]) {
+    loop {
+        sleep(MIN_REPLACEMENT_DELAY).await;
+        let now = Instant::now();
+        if groups.iter().any(|group| group.expedite_if_idle(now)) {
+            return;
+        }
+    }
+}
+
 fn get_footprint(task: &Subscription) -> Footprint {
     Footprint {
         layout: task.layout.clone(),
@@ -151,7 +164,7 @@ fn get_footprint(task: &Subscription) -> Footprint {
 /// Adds each of `tasks` to one of `groups` that covers it, or plans a group for it.
 fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>>) -> Plan {
     let mut plan = Plan::default();
-    let is_due = |group: &&Arc<Group>| group.replaceable_at <= now;
+    let is_due = |group: &&Arc<Group>| group.get_replaceable_at() <= now;
     (plan.replaced).extend(
         groups
             .iter()
@@ -195,7 +208,7 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
             replaced.extend(
                 young
                     .map(|(group, _)| *group)
-                    .min_by_key(|group| group.replaceable_at),
+                    .min_by_key(|group| group.get_replaceable_at()),
             );
         }
         if replaced.iter().all(is_due) {

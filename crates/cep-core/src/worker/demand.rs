@@ -85,6 +85,16 @@ impl Worker {
         (self.demand.as_ref()).is_some_and(|state| state.dormant.is_empty())
     }
 
+    /// Returns whether any task has room for a position that is missing.
+    pub fn has_open_demand(&self) -> bool {
+        (self.demand.as_ref()).is_some_and(|state| state.free_bytes > 0)
+            && !(self
+                .coverage
+                .get_missing()
+                .subtract(&self.coverage.deferred))
+            .is_empty()
+    }
+
     /// Limits the outstanding pulls to the memory that the tasks have left.
     pub fn set_free_bytes(&mut self, byte_count: u64) {
         let state = self.demand.get_or_insert_default();
