@@ -68,9 +68,4 @@ These are single runs on cores that other work shared, so only large differences
 Both targets are **missed**: the agent takes 0.87 of nginx's time (target: 0.5), and 1.7 times the CPU time of the local copy (target: 1.5).
 `staggered` and `disjoint` have no result at this size; one case with four systems and `--repeats 1` takes over 80 s. [Shared hosts](shared-hosts.md) has the testbed's figures.
 
-## What stands in the way
-
-- Bytes that only one task needs cost more than without an agent: a copy into the cache, and one through the socket. The first touch of
-  the cache's memory adds up to 2 s per GB on a virtual machine that returns free pages to its hypervisor.
-- A stream copies each byte twice more in its task, into its window and out of it.
-- A task that has left its agent does not return, so the loss of a sole holder makes all its readers peers again.
+The socket has since been replaced by a shared buffer for each task. [The CPU time of a host](host-cpu.md) has that, and what stands in the way.

@@ -27,9 +27,11 @@ trust, 50 tasks that arrived during 25 s all stayed with their agent, behind a h
 - A started agent keeps no pipe, lock or working directory of its client.
 - 800 tasks added 5 MB to the agent, and the last 600 of them 1.2 MB. Its descriptors did not grow.
 
-## What remains
+## Fixed later
 
-- A started agent is a child of its client, so a loop of `os.wait()` never ends. The guide says so. A second `fork` would need a process
-  without threads, which the Python launcher does not guarantee.
-- By reading only: a client that is paused during a direct read still keeps the slabs of its pending replies. `--download-limit` of the
-  agent does not apply to direct reads. If a restored catalog reuses a version's ID, the check for removals takes the old version to exist.
+| Defect | Change | Test |
+|---|---|---|
+| A started agent was a child of its client, so a loop of `os.wait()` never ended | It forks again before its first thread. The Python launcher has none either | `test_started_agent_is_no_child_of_its_client` |
+| A client that was paused during a direct read kept the slabs of its replies | Replies are copies, and the reads go on while a write blocks | None |
+| `--download-limit` of the agent did not apply to direct reads | They count as one more receiver | `download_limit_applies_to_direct_reads` |
+| The check for removals took a lost version to exist if a restored catalog used its ID again | It compares the root of one cached segment. Wrong bytes were never possible, since a block is found only with its root. An ID has 24 random bits, so only a unit test reaches this | `a_version_is_removed_if_its_id_is_unknown_or_has_other_content` |
