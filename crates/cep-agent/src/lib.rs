@@ -59,6 +59,7 @@ struct Host {
     cache: Arc<Cache>,
     subscriptions: Subscriptions,
     fetches: Fetches,
+    read_versions: removals::ReadVersions,
     /// The range server and its address, once a leader has been found. Without relaying, it is none.
     relay: tokio::sync::SetOnce<Option<(RangeServer, SocketAddr)>>,
     /// The number of receivers whose tasks lack bytes.
@@ -92,6 +93,7 @@ pub async fn run(
         data_runtime: executor.handle().clone(),
         subscriptions: Subscriptions::default(),
         fetches: Fetches::new(options.peer.download_limit),
+        read_versions: Default::default(),
         relay: Default::default(),
         active_receiver_count: AtomicUsize::new(0),
         peer: options.peer,
@@ -112,7 +114,7 @@ pub async fn run(
     tokio::select! {
         never = connection::accept_tasks(listener, accepts, credentials.clone(), activity.clone()) => match never {},
         never = credentials.remove_unused() => match never {},
-        never = removals::forget_removed_versions(&host.cache, &client) => match never {},
+        never = removals::forget_removed_versions(&host, &client) => match never {},
         Err(error) = start_relaying(&host, &client) => Err(error),
         error = client.wait_for_rejection() => Err(error),
         () = wait_until_idle(&host, &activity, options.idle_timeout) => Ok(()),

@@ -89,6 +89,7 @@ pub(crate) async fn serve_reads(
 }
 
 async fn read_block(credential: &Arc<Credential>, request: ReadRequest) -> (ReadReply, Bytes) {
+    (credential.host.read_versions).record_read(request.catalog_id, request.version);
     let (request, mut counts) = (Arc::new(request), FetchCounts::default());
     let offsets = Tree::new(&request.segment.extent).get_offsets(&request.leaves);
     let blocks = match get_leaves(&offsets) == request.leaves {

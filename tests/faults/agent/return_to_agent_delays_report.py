@@ -42,5 +42,5 @@ wait_for_runs(runs, 60)
 
 reports = [run.list_reports() for run in runs]
 report_times_s = [round(items[0]["seen_at"] - lost_at, 1) if items else float("inf") for items in reports]
-statuses = [run.process.poll() for run in runs]
+statuses = [run.process.wait(10) if run.get_summary() else None for run in runs]
 exit_with_verdict(max(report_times_s) > 30 or set(statuses) != {3}, f"{report_times_s=}, {statuses=}")

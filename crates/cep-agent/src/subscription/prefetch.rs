@@ -63,6 +63,7 @@ impl Subscription {
                 reads.push(ReadRequest {
                     id: 0,
                     version: self.layout.version().id,
+                    catalog_id: self.layout.version().get_catalog_id(),
                     segment: record.clone(),
                     holders: holders.clone(),
                     leaves,

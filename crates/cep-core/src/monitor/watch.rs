@@ -14,6 +14,10 @@ use super::holder::AbsenceList;
 use super::holder_monitor::{HolderMonitor, MonitorAction, TestPull};
 use super::timeouts::*;
 
+/// Whatever the credit, a holder that has just become suspect gets this long to answer a ping. Without
+/// schedulers, that happens to every holder that has had no pull.
+const MIN_CREDITED_DELAY: Duration = Duration::from_millis(1500);
+
 /// Numbers the leaves that a reader needs. Those numbers are the *positions* of a watch.
 pub trait LeafMap {
     /// Returns the positions of `absences` by reason.
@@ -369,7 +373,7 @@ impl AvailabilityWatch {
         self.verdict.is_arriving = is_recent(self.arrived_at, time, SUSPICION_TIMEOUT);
         let age = time - self.first_update_at.unwrap_or(time);
         let delay = match !self.credit.is_zero() && age < 2 * SUSPICION_TIMEOUT {
-            true => REPORT_DELAY.saturating_sub(self.credit + age),
+            true => (REPORT_DELAY.saturating_sub(self.credit + age)).max(MIN_CREDITED_DELAY),
             false => REPORT_DELAY,
         };
         (self.report_times).extend((!added.is_empty()).then_some((time + delay, added)));

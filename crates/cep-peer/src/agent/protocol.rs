@@ -89,6 +89,8 @@ pub struct BlockHeader {
 pub struct ReadRequest {
     pub id: u64,
     pub version: VersionId,
+    /// See [`cep_layout::VersionInfo::get_catalog_id`].
+    pub catalog_id: VersionId,
     pub segment: SegmentRecord,
     /// In order of preference.
     pub holders: Vec<(NodeId, SocketAddr)>,

@@ -347,3 +347,28 @@ fn agent_and_direct_reads_find_inherited_segments() {
     let summary = run_json(&cluster, "get ocean@v2 --output cached");
     assert_eq!(summary["agent_bytes"], 4 * FILE_BYTES);
 }
+
+#[tokio::test]
+async fn agent_forgets_a_removed_child_whose_parent_remains() {
+    let cluster = Cluster::start(1);
+    seal_files(&cluster, "v1", 0, &[("a", 1)], "");
+    seal_files(&cluster, "v2", 0, &[("b", 2)], "--parent ocean@v1");
+    let _agent = start_agent(&cluster, "");
+    let config = Config::load(cluster.get_path("cluster/cluster.toml")).unwrap();
+    let (client, version) = (Client::new(config).unwrap(), "ocean@v2".parse().unwrap());
+    let read = |path| client.read(&version, Read::range(path, 0..100));
+    for path in ["a", "b"] {
+        read(path).await.unwrap();
+    }
+    // Only the agent's cache can answer from here on.
+    cluster.kill("node-0");
+    read("b").await.unwrap();
+
+    cluster.cep("rm ocean@v2").expect_success();
+
+    let started_at = std::time::Instant::now();
+    while read("b").await.is_ok() {
+        assert!(started_at.elapsed() < crate::harness::TIMEOUT);
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
+}

@@ -1,0 +1,60 @@
+# The CPU time of a host with 128 tasks
+
+## Problem
+
+On [100 real hosts](time-breakdown.md) of 2 cores, a host was busy for 13 CPU s/GB, against a limit of about 4.5. Small reads had a p99 of 15 s, and
+the tasks of a killed agent stayed peers until their end.
+
+**Local workload.** One host of `mixed --scale site-10` (128 tasks, 2.9 GB of outputs on ext4), with its agent and a cache of 1 GiB on 2 cores, and two nodes
+on other cores. Builds have no LTO, and the machine was busy, so differences below 5% mean nothing. It took 8.0 to 9.9 CPU s. Receiving, decrypting,
+verifying once and writing are 2.8 s of that, so the ratio to the limit is that of the real hosts.
+
+## Changes
+
+| Change | Measured |
+|---|---|
+| A sealed buffer of shared memory for each task replaces the copies through the socket. Batches of up to 4 MiB, adjacent pieces in one write, one journal write per frame | 8.0, 8.5 → 8.0, 7.9 CPU s. Page faults 206,000 → 184,000 |
+| The agent separates requested bytes from edges while it copies. The task caches no record. Its timers share one tick | Page faults 184,000 → 140,000. With the first row, 9.8, 9.9 → 7.9, 8.6 CPU s |
+| The same, with the link limited to 100 MB/s | 13.1 → 12.2 CPU s; context switches 90,000 → 65,000 |
+| Small requests are fetched like direct reads while the host has a large one | The slowest `cep get` of 64 KiB during the job: 1.7 to 3.8 s → 0.3 s |
+| A stream behind an agent keeps no consumed bytes, and its window depends on its size | 128 streams of 32 MiB: page faults of the tasks 419,000 → 190,000, and no gain in CPU time here |
+| A block is announced only to the tasks whose bounds contain it. The futures of the start are boxed | Not measured by themselves. The profile had 2% and 80 page faults per task for them |
+| A group whose receiver has nothing to pull is replaced after an eighth of its delay | See the table at full size |
+
+**Wrong guess.** The socket's two copies and its allocations were 15% of the profile, so shared memory was to give a large gain. The one copy
+that replaces them reads memory that is in no CPU cache, and took 7%; the buffer's page faults took most of the rest.
+
+**Why small reads waited.** A small task joined the receiver whose union covered it, and so got its bytes when that pulled their cell.
+
+## Rejected without a trial
+
+| Option | Why |
+|---|---|
+| Tasks map the cache itself | It saves the one copy, 4 to 7% here. Shared memory has no huge pages by default, and is [three times as expensive to fill](host-agent.md). A mapping outlives a revocation, and a slab could be reused only when every reader has released it |
+| `vmsplice` of the cache's pages | A user's pipes get 64 MiB in all, and a task could keep a page and see its later content |
+| Reuse of a slab as soon as its tasks have read it | The agent cannot know whether a later task or another host needs it, and `staggered` must stay at 1.05 copies. The first touch of the cache was 2% here, and at most 8% on the real hosts. `--cache-memory` bounds it |
+
+## Return to a restarted agent
+
+A task whose agent has failed pulls by itself for 11 s, in which its own detector would suspect a holder. If that has found nothing, it counts as the last status of
+an agent, and the next agent is treated like any successor. So the 30 s need no new rule (`return_to_agent_delays_report.py`: reports after 16 to 20 s).
+The task drops its pulls at a moment when it stores none, and returns only to an agent that has accepted its credential. A task that has left because of a
+suspect holder never returns: the two detectors could disagree, and each change would start the other's clock again.
+
+## Two bugs that these runs found
+
+- **A stall of 8 s,** in 2 of 22 runs in which tasks arrived 8 ms apart. A replaced receiver keeps the positions that it has in flight. If their pull ends without
+  them, it has an assignment and no room, and its successor's pull waits there until the deferral ends. That cause is inferred from the code and the duration.
+  A receiver without tasks now has room, and 32 further runs had no stall. There is no deterministic test.
+- **A false report** from the chaos checker, and in 14 of 16 tasks of `departure_without_leader_reports_healthy_holder.py`. Without schedulers, a holder that gets no pull is
+  suspect after 8 s, and the time that the task had waited for its agent left none for a ping. It now gets 1.5 s.
+
+## What stands in the way
+
+1. **The first touch of the outputs' page cache.** On a real host `pwrite` was 28% of the busy time, and its copy less than 1%. No change of the agent affects that.
+2. **The local profile is flat.** Of 7.4 s: the agent's pulls 2.4 (hashing 0.5, copies 0.8, decryption 0.15), the tasks' writes 2.0, the start and the timers of
+   128 processes 1.3, the copy to the buffers 0.4, and the hashes and bookkeeping for each task's journal 1.3. The last is mostly for strided tasks: each needs the siblings of its own runs,
+   which the agent hashes again if it has those leaves.
+3. **A process costs 7 ms and 590 page faults,** of which 160 are relocations of the executable.
+4. **A stream is copied three times:** to its buffer, into its window, and out of it, at 0.15 to 0.2 s/GB each. Blocks that the consumer owns would save the last.
+5. **A task of some MiB that overlaps far larger ones** still joins their receiver, and may wait until their end.
