@@ -38,8 +38,32 @@ The first design kept a layer whole while one segment was used. That fails for t
 after a confirmed removal punch holes into pinned copies. A seal can also end the last use, if the parent was removed meanwhile. It has no confirmation, so
 those pinned copies stay recorded until the next confirmed removal in the chain.
 
+## Measurements
+
+`cargo xtask bench chain`, without LTO, in tmpfs, on a machine with a load of 50 to 130. Each is one run.
+
+| Case | Result |
+|---|---|
+| Publish and seal a million files | 26 s; 57 MB of log |
+| Add one file to them, 1,000 times | 0.28 s at the median, 0.42 s at 99%, 0.49 s at most; 689 bytes of log each |
+| The same with a parent of 4,000 files, on 8 reserved cores | 0.055 s, for the first and the last version |
+| Memory after 1,000 versions | Followers 278 to 282 and 276 to 292 MB; leader 259 to 492 MB |
+| `get` of one file, 1,000 and 4,000 files, twice each, from version 0 | 38, 28; 153, 123; 349, 358 ms |
+| The same from version 1,000 | 33, 36; 140, 150; 361, 353 ms |
+| 1,000 files of 100 kB in one layer against one layer each, median of 7: one file, all files, a stream | 12.3 and 12.8; 225 and 230; 384 and 397 ms |
+| `cep scrub` of those | 0.07 and 1.7 s, since each layer is a task |
+
+The difference between 0.055 and 0.28 s is the work in proportion to all files, above all the digest. It would take about 7 s for 30 million.
+
+`cep replicate` of a child copies exactly its new bytes, but hashes all inherited copies, because a copy counts only if this run has hashed it. At 120 TB that rules out a
+run for each step, hence `--skip-inherited`.
+
+The chaos checker ran the `chains` episode, with a child as the tree of its random load, on 4 clusters for 2.5 to 4 minutes (seeds 40 and 59). It found no violation on a version of a chain. Seed 59 had two
+false temporary reports on a version without a parent, 6 s after the tasks' agent had been killed.
+
 ## What remains
 
+- `cep ls --node` sums each version's layers, which is quadratic: 1 s for 1,000 versions.
 - The manifests of removed layers stay in the catalog until the chain ends, since they keep the numbering. A tombstone with three counts would do.
 - The leader concatenates the chain's manifest again after each seal, on its own thread: a second copy without names. Tables in pieces would avoid both.
 - After a restore that reuses segment IDs, a node's cache can keep the former record of a segment until its eviction. Its blocks then fail their proofs, and readers use the holder.

@@ -233,6 +233,16 @@ impl Model {
             (view.info.file_count, view.info.byte_count),
             (expected.file_count(), expected.byte_count())
         );
+        let (id, mut numbers) = (view.info.get_catalog_id(), BTreeSet::new());
+        for layer in self.catalog.iter_sealed() {
+            let layer = self
+                .catalog
+                .require_used_layer(layer.info.id, Some(id))
+                .unwrap();
+            numbers.extend(list_numbers(&layer, layer.iter_segments(None, 0)));
+        }
+        let files = self.sealed[name].values().filter(|file| file.0 > 0);
+        assert_eq!(numbers, files.map(|file| file.1).collect());
         let listed = view.list_directory("", true, 0).unwrap().entries;
         assert!(
             listed

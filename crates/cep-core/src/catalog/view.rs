@@ -98,7 +98,7 @@ impl Catalog {
             .ok_or_else(|| super::describe_unsealed_version(version))
     }
 
-    /// Returns `layer`. With `used_by`, it is one of [that version's layers](Self::list_version_layers).
+    /// Returns `layer`. With `used_by`, the segments that are not that version's count as unused.
     pub fn require_used_layer(
         &self,
         layer: VersionId,
@@ -107,9 +107,16 @@ impl Catalog {
         let Some(version) = used_by else {
             return self.require_sealed(layer).cloned();
         };
-        let mut layers = self.list_version_layers(version)?.into_iter();
-        (layers.find(|it| it.info.id == layer))
-            .ok_or_else(|| super::describe_unsealed_version(layer))
+        self.require_view(version)?;
+        let sealed = self.require_sealed(layer)?;
+        let used = match (self.find_chain(version), self.chains.positions.get(&layer)) {
+            (Some((chain, index)), Some(&(root, layer_index))) if chain.get_layer_id(0) == root => {
+                chain.tables.find_layer_segments(index, layer_index)
+            }
+            _ if layer == version => return Ok(sealed.clone()),
+            _ => RangeSet::new(),
+        };
+        Ok(sealed.restrict_segments(&used))
     }
 
     /// Returns the layers of which `version` uses segments. In each, all others count as unused.
@@ -128,14 +135,18 @@ impl Catalog {
         let used = used.into_iter().enumerate();
         let layers = used
             .filter(|(_, used)| !used.is_empty())
-            .map(|(index, used)| {
-                let layer = &self.sealed[&chain.get_layer_id(index)];
-                SealedVersion {
-                    unused_segments: Arc::new(layer.list_all_segments().subtract(&used)),
-                    ..layer.clone()
-                }
-            });
+            .map(|(index, used)| self.sealed[&chain.get_layer_id(index)].restrict_segments(&used));
         Ok(layers.collect())
+    }
+}
+
+impl SealedVersion {
+    /// Returns a copy in which all segments other than `used` count as unused.
+    fn restrict_segments(&self, used: &RangeSet) -> Self {
+        Self {
+            unused_segments: Arc::new(self.list_all_segments().subtract(used)),
+            ..self.clone()
+        }
     }
 }
 

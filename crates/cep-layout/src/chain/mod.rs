@@ -90,6 +90,16 @@ impl Layer {
         self.first_file..self.first_file + self.manifest.file_count()
     }
 
+    /// Returns the layer's own IDs of the segments of those of the chain's `files` that it has.
+    fn find_segments(&self, files: &RangeSet) -> RangeSet {
+        let Range { start, end } = self.get_files();
+        let get_segments = |file: u64| self.manifest.get_file_segments(file as FileId - start);
+        (files.iter_within(start.into()..end.into()))
+            .filter(|run| !run.is_empty())
+            .map(|run| get_segments(run.start).start.into()..get_segments(run.end - 1).end.into())
+            .collect()
+    }
+
     fn get_segments(&self) -> Range<SegmentId> {
         self.first_segment..self.first_segment + self.manifest.segment_count()
     }
@@ -232,17 +242,18 @@ impl Chain {
     /// Returns for each layer those of its segments that any of `versions` uses, under the layer's IDs.
     pub fn find_used_segments(&self, versions: impl Iterator<Item = LayerIndex>) -> Vec<RangeSet> {
         let files = FileMap::collect_chain_files(versions.map(|index| &*self.layers[index].files));
-        let find_used = |layer: &Layer| {
-            let Range { start, end } = layer.get_files();
-            let get_segments = |file: u64| layer.manifest.get_file_segments(file as FileId - start);
-            (files.iter_within(start.into()..end.into()))
-                .filter(|run| !run.is_empty())
-                .map(|run| {
-                    get_segments(run.start).start.into()..get_segments(run.end - 1).end.into()
-                })
-                .collect()
-        };
+        let find_used = |layer: &Layer| layer.find_segments(&files);
         self.layers.iter().map(find_used).collect()
+    }
+
+    /// Like [`Self::find_used_segments`], for one `version` and one `layer`.
+    pub fn find_layer_segments(&self, version: LayerIndex, layer: LayerIndex) -> RangeSet {
+        let (map, layer) = (&self.layers[version].files, &self.layers[layer]);
+        let (Range { start, end }, runs) = (layer.get_files(), map.iter_runs(0..map.file_count()));
+        let runs = runs.map(|(files, first)| {
+            first.max(start).into()..end.min(first + files.len() as FileId).into()
+        });
+        layer.find_segments(&runs.filter(|run: &Range<u64>| !run.is_empty()).collect())
     }
 }
 
