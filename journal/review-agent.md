@@ -32,6 +32,6 @@ trust, 50 tasks that arrived during 25 s all stayed with their agent, behind a h
 | Defect | Change | Test |
 |---|---|---|
 | A started agent was a child of its client, so a loop of `os.wait()` never ended | It forks again before its first thread. The Python launcher has none either | `test_started_agent_is_no_child_of_its_client` |
-| A client that was paused during a direct read kept the slabs of its replies | Replies are copies, and the reads go on while a write blocks | None |
+| A client that was paused during a direct read kept the slabs of its replies | Replies are copies, and the reads go on while a write blocks | `paused_readers_exceed_cache_memory.py` |
 | `--download-limit` of the agent did not apply to direct reads | They count as one more receiver | `download_limit_applies_to_direct_reads` |
 | The check for removals took a lost version to exist if a restored catalog used its ID again | It compares the root of one cached segment. Wrong bytes were never possible, since a block is found only with its root. An ID has 24 random bits, so only a unit test reaches this | `a_version_is_removed_if_its_id_is_unknown_or_has_other_content` |
