@@ -63,6 +63,7 @@ class Client:
         patterns: list[_Pattern] | None,
         part: str | None,
         follow_external_links: bool,
+        appends: tuple[bool, str | None],
         parent: tuple[str, list[str]] | None,
     ) -> Operation[tuple[int, int, bool, int]]: ...
     def seal(

@@ -192,6 +192,8 @@ class Client:
         follow_external_links: bool = False,
         parent: str | None = None,
         removed_paths: Iterable[str] = (),
+        appendable: bool = False,
+        append_dim: str | None = None,
     ) -> Publication:
         """Adds the file or directory `path` to `version` in place, like `cep publish`.
 
@@ -208,7 +210,12 @@ class Client:
                 outside it. Every reader can then read those.
             parent: The sealed version from whose files `version` starts.
             removed_paths: The files and directories of `parent` that `version` leaves out.
+            appendable: Whether `path` will be appended to after the seal. The node then copies the
+                metadata and partial chunks of Zarr, and NetCDF-3 headers.
+            append_dim: The only dimension along which Zarr arrays grow, so that fewer are copied.
         """
+        if append_dim is not None and not appendable:
+            raise ValueError("append_dim requires appendable=True")
         if isinstance(removed_paths, str):
             raise TypeError(f"removed_paths must be a list of paths, not {removed_paths!r}")
         removed = list(removed_paths)
@@ -226,6 +233,7 @@ class Client:
             selection,
             None if part is None else "/".join(map(str, part)),
             follow_external_links,
+            (appendable, append_dim),
             None if parent is None else (parent, removed),
         )
         return Publication(*operation.wait())

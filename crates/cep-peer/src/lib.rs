@@ -20,7 +20,7 @@ pub use cep_session::{
     SchedulerClient, Session, SessionEnd, SessionEvent, WaitLimits, catalog, get_cluster_status,
     parse_rate,
 };
-pub use cep_store::holder::PublicationSource;
+pub use cep_store::holder::{Appends, PublicationSource};
 pub use cep_transport::Config;
 pub use client::{
     ByteSelection, ByteStream, Client, ClientError, IndexedResult, Read, ReadStatistics,

@@ -102,6 +102,7 @@ impl Client {
         patterns: Option<Vec<PatternFields>>,
         part: Option<&str>,
         follow_external_links: bool,
+        appends: (bool, Option<String>),
         parent: Option<(String, Vec<String>)>,
     ) -> PyResult<Operation> {
         let client = self.get_client(py)?;
@@ -116,6 +117,9 @@ impl Client {
                 selection: patterns.map(build_unnamed_patterns).transpose()?,
                 part: part.map(str::parse).transpose().map_err(reject_argument)?,
                 follow_external_links,
+                appends: appends.0.then_some(cep_peer::Appends {
+                    dimension: appends.1,
+                }),
             },
         };
         let parent = match parent {

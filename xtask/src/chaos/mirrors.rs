@@ -1,7 +1,8 @@
-//! A dataset that gains versions, and a mirror that follows `NAME@latest` with `cep get --update`.
+//! A model that appends in place, and a mirror that follows `NAME@latest` with `cep get --update`.
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -44,14 +45,15 @@ pub fn follow_latest(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
     let (mut files, seed) = (Files::new(), rng.random());
     for step in 0..STEP_COUNT {
         let mut history = generate_content(seed, &(0..(step as u64 + 2) * STEP_BYTES));
-        history[0] = step as u8;
+        // The signature and the record count of NetCDF-3.
+        history[..5].copy_from_slice(&[b'C', b'D', b'F', 1, step as u8]);
         files.insert("history".to_owned(), history);
         files.insert(
             format!("step-{step}"),
             generate_content(rng.random(), &(0..STEP_BYTES)),
         );
         files.remove(&format!("step-{}", step.wrapping_sub(2)));
-        mirror.seal_files(&files, &directory.join(step.to_string()))?;
+        mirror.seal_files(&files, &directory.join("source"), rng.random_bool(0.5))?;
         while rng.random_bool(0.6) {
             mirror.kill_update(rng)?;
         }
@@ -67,6 +69,7 @@ pub fn follow_latest(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
         }
     }
     let _lock = cluster.scheduler_lock.lock();
+    mirror.check_first_version()?;
     for step in 0..STEP_COUNT {
         let name = format!("{}@{step}", mirror.dataset);
         retry_operation(OPERATION_TIMEOUT, || {
@@ -78,21 +81,59 @@ pub fn follow_latest(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
 }
 
 impl Mirror<'_> {
-    fn seal_files(&mut self, files: &Files, source: &Path) -> anyhow::Result<()> {
+    /// Changes the files in `source` in place, and seals `files` as the next version.
+    fn seal_files(&mut self, files: &Files, source: &Path, has_parent: bool) -> anyhow::Result<()> {
         let (cluster, holder) = (self.cluster, &self.cluster.lone_holder);
-        let name = format!("{}@{}", self.dataset, self.versions.len());
-        fs::create_dir_all(source)?;
-        for (file_name, content) in files {
-            fs::write(source.join(file_name), content)?;
+        let (step, mut options) = (self.versions.len(), Vec::new());
+        let name = format!("{}@{step}", self.dataset);
+        let parent = self.versions.last().filter(|_| has_parent);
+        if let Some(parent) = parent {
+            options.push(format!("--parent={}@{}", self.dataset, step - 1));
+            let removed = parent.keys().filter(|name| !files.contains_key(*name));
+            options.extend(removed.map(|name| format!("--remove={name}")));
         }
+        fs::create_dir_all(source)?;
         let _lock = cluster.scheduler_lock.lock();
+        for (file_name, content) in files {
+            if parent.is_some_and(|parent| parent.get(file_name) == Some(content)) {
+                continue;
+            }
+            let (path, mut file) = (source.join(file_name), fs::File::options());
+            file.write(true)
+                .create(true)
+                .open(&path)?
+                .write_all(content)?;
+            retry_operation(OPERATION_TIMEOUT, || {
+                let arguments = ["publish", &name, "--appendable"];
+                let mut command = cluster.cli.build_command("publisher", &arguments);
+                command.arg(&path).args(&options).arg("--node");
+                run_command(&holder.host, command.arg(holder.get_data_directory()))
+            })?;
+        }
         retry_operation(OPERATION_TIMEOUT, || {
-            let mut command = cluster.cli.build_command("publisher", &["publish", &name]);
-            command.arg(source).arg("--node");
-            run_command(&holder.host, command.arg(holder.get_data_directory()))?;
             cluster.run_operation("publisher", &["seal", &name], 0)
         })?;
         self.versions.push(files.clone());
+        Ok(())
+    }
+
+    /// The appends must have left it intact.
+    fn check_first_version(&self) -> anyhow::Result<()> {
+        let (name, path) = (
+            format!("{}@0", self.dataset),
+            self.output.with_file_name("first"),
+        );
+        retry_operation(OPERATION_TIMEOUT, || {
+            let mut command = self
+                .cluster
+                .cli
+                .build_command("reader", &["get", &name, "history", "--output"]);
+            run_command(&self.cluster.shared_worker, command.arg(&path))
+        })?;
+        ensure!(
+            fs::read(path)? == self.versions[0]["history"],
+            "{name} has changed"
+        );
         Ok(())
     }
 

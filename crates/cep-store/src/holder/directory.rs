@@ -30,6 +30,7 @@ use super::error::HolderError;
 use super::file_sync::{ignore_unsupported, is_current_sync_record};
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use super::marker::parse_marker_path;
+use super::preserved::{COPY_PREFIX, PRESERVE_EXTENSION};
 use crate::directory_lock::DirectoryLock;
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{create_directories, run_in_parallel};
@@ -246,8 +247,10 @@ fn is_publication_file(path: &Path) -> bool {
     let (id, extension) = split_file_name(path);
     id.len() == 16
         && u64::from_str_radix(id, 16).is_ok()
-        && (matches!(extension, "parts" | "hashes" | "marker")
-            || extension.starts_with("unsynced-"))
+        && (matches!(
+            extension,
+            "parts" | "hashes" | "marker" | PRESERVE_EXTENSION
+        ) || extension.starts_with("unsynced-"))
 }
 
 /// Returns whether a node creates files with the name of `path` in the directory of a version.
@@ -258,6 +261,7 @@ pub(super) fn is_version_file(path: &Path) -> bool {
             number,
             "parts" | "hashes" | "segments" | "trees" | "backup" | "edges" | "data" | "mirror",
         ) => number.parse::<u64>().is_ok(),
+        (number, extension) if extension.starts_with(COPY_PREFIX) => number.parse::<u64>().is_ok(),
         _ => false,
     }
 }

@@ -12,6 +12,7 @@
 //! | Check | node | [`Monitor`] | retired or restored groups |
 
 mod absences;
+mod appends;
 mod binding;
 mod bounded_sync;
 mod chains;
@@ -36,6 +37,7 @@ mod open_file;
 mod part_tree;
 mod parts;
 mod pinned;
+mod preserved;
 pub(crate) mod progress;
 mod recent_change;
 mod replica;
@@ -56,6 +58,7 @@ mod volatility;
 mod writer;
 
 pub use absences::AbsenceList;
+pub use appends::Appends;
 pub use binding::SealedRecords;
 pub use directory::{NodeDirectory, NodeIdentity};
 pub use error::HolderError;

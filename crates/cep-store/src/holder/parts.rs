@@ -18,6 +18,7 @@ use super::error::HolderError;
 use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
+use super::preserved::{preserve_parts, read_preserved_indexes};
 use super::progress::{record_progress, run_steps_in_parallel};
 use super::scan::parse_part_number;
 use super::source_file::SourceFile;
@@ -173,7 +174,7 @@ pub(super) fn find_window_parts<'a>(
 ///
 /// A repetition adds a second copy, which supersedes the first.
 pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Result<(), HolderError> {
-    let publication: Publication = read_index(incoming_path)?;
+    let mut publication: Publication = read_index(incoming_path)?;
     // The node may run as another user, or in another container, than the publisher.
     run_steps_in_parallel(&publication.parts, |Part { source, .. }| {
         File::open(&source.path)
@@ -192,6 +193,9 @@ pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Resul
     )
     .and_then(|file| sync_file(&file))
     .context("write", &hashes_path)?;
+    if let Some(indexes) = read_preserved_indexes(incoming_path)? {
+        preserve_parts(&mut publication.parts, &indexes, &path)?;
+    }
     write_index(&path, &publication)
 }
 

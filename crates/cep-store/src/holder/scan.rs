@@ -11,6 +11,7 @@ use cep_layout::{
 use cep_messages::publication::PartNumber;
 use walkdir::{DirEntry, WalkDir};
 
+use super::appends::Appends;
 use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::progress::{check_not_cancelled, record_progress};
@@ -41,6 +42,8 @@ pub struct PublicationSource {
     pub part: Option<PartNumber>,
     /// Whether a directory's symbolic links may lead to files outside it.
     pub follow_external_links: bool,
+    /// Set if the files will be appended to after the seal. The node then copies what that rewrites.
+    pub appends: Option<Appends>,
 }
 
 /// The published bytes of one file.
@@ -49,6 +52,8 @@ pub(super) struct ScannedFile {
     pub file_length: u64,
     pub extent: Extent,
     pub source: SourceFile,
+    /// The node copies the bytes before this offset.
+    pub preserved_end: u64,
 }
 
 /// The files of a publication, in the order of their names.
@@ -58,6 +63,7 @@ pub struct Scan {
     /// The same for the given path, and for the trimmed name of a directory, where these differ.
     pub(super) other_descriptions: BTreeSet<String>,
     pub(super) files: Vec<ScannedFile>,
+    pub(super) is_appendable: bool,
 }
 
 impl PublicationSource {
@@ -88,6 +94,9 @@ impl PublicationSource {
             vec![self.scan_file(&path, canonical_path.clone(), &metadata)?]
         };
         files.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        if let Some(appends) = &self.appends {
+            appends.mark_rewritten_bytes(&mut files)?;
+        }
         let extents = Vec::from_iter(files.iter().map(|file| (&file.name, &file.extent)));
         let description = self.describe(&canonical_path, metadata.is_dir(), &extents);
         let given_path = resolve_parent_components(&path).map_err(describe_failure)?;
@@ -108,6 +117,7 @@ impl PublicationSource {
             description,
             other_descriptions,
             files,
+            is_appendable: self.appends.is_some(),
         })
     }
 
@@ -374,6 +384,7 @@ fn describe_whole_file(
         file_length,
         extent: (0..file_length).into(),
         source,
+        preserved_end: 0,
     })
 }
 

@@ -17,6 +17,7 @@ use super::file_sync::{check_written_back, sync_with_record};
 use super::groups::{fold_groups, hash_groups, list_groups};
 use super::index_file::write_index;
 use super::parts::{HASHES_EXTENSION, Part, Publication};
+use super::preserved::PRESERVE_EXTENSION;
 use super::progress::record_progress;
 use super::recent_change::{may_have_running_write, wait_for_timestamp_intervals};
 use super::run_on_all_cores;
@@ -45,6 +46,7 @@ impl StagedPublication {
             mut description,
             other_descriptions,
             mut files,
+            is_appendable,
         } = scan;
         wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
         run_on_all_cores(|| {
@@ -63,7 +65,13 @@ impl StagedPublication {
             path: directory.get_incoming_path(id),
             _incoming_lock: directory.lock_incoming()?,
         };
-        let mut parts = split_into_parts(&files);
+        let (mut parts, preserved_indexes) = split_into_parts(&files);
+        if is_appendable {
+            write_index(
+                &staged.path.with_extension(PRESERVE_EXTENSION),
+                &preserved_indexes,
+            )?;
+        }
         let hashes_path = staged.path.with_extension(HASHES_EXTENSION);
         // After a sync, even a write to a mapped page changes the timestamps of its file.
         sync_with_record(&files, &staged.path)?;
@@ -86,15 +94,17 @@ impl StagedPublication {
 
 impl Drop for StagedPublication {
     fn drop(&mut self) {
-        // A failed publication may lack either file, and the node removes what is left.
+        // A failed publication may lack any of them, and the node removes what is left.
         let _ = std::fs::remove_file(&self.path);
         let _ = std::fs::remove_file(self.path.with_extension(HASHES_EXTENSION));
+        let _ = std::fs::remove_file(self.path.with_extension(PRESERVE_EXTENSION));
     }
 }
 
 /// Cuts the files at the multiples of the largest segment size, as a seal does, and reserves the
-/// offset of each part's hashes. The roots are not set yet.
-fn split_into_parts(files: &[ScannedFile]) -> Vec<Part> {
+/// offset of each part's hashes. The roots are not set yet. Also returns the indexes of the parts to preserve.
+fn split_into_parts(files: &[ScannedFile]) -> (Vec<Part>, Vec<usize>) {
+    let mut preserved_indexes = Vec::new();
     let mut parts = Vec::with_capacity(files.len());
     let mut hashes_offset = 0;
     for ScannedFile {
@@ -102,11 +112,21 @@ fn split_into_parts(files: &[ScannedFile]) -> Vec<Part> {
         file_length,
         extent,
         source,
+        preserved_end,
     } in files
     {
-        for extent in
-            split_at_segment_limit(extent).chain(extent.is_empty().then_some(Extent::EMPTY))
-        {
+        let pieces = match *preserved_end {
+            0 | u64::MAX => [extent.clone(), Extent::EMPTY],
+            end => [
+                extent.clip(0..end),
+                extent.clip(end..extent.bounds().end.max(end)),
+            ],
+        };
+        let extents = pieces.iter().flat_map(split_at_segment_limit);
+        for extent in extents.chain(extent.is_empty().then_some(Extent::EMPTY)) {
+            if extent.bounds().start < *preserved_end {
+                preserved_indexes.push(parts.len());
+            }
             let hash_count = list_groups(&extent).count();
             let (name, file_length) = (name.clone(), *file_length);
             let summary = PartSummary {
@@ -123,7 +143,7 @@ fn split_into_parts(files: &[ScannedFile]) -> Vec<Part> {
             hashes_offset += hash_count * size_of::<Hash>() as u64;
         }
     }
-    parts
+    (parts, preserved_indexes)
 }
 
 /// Sets the root of each part, and writes its group hashes to `hashes_path`.

@@ -195,6 +195,11 @@ impl HeldVersion {
                 bound.source.path = self.get_binding_path(number, DATA_EXTENSION);
                 bound.source.packed_extent = Some(Arc::new(bound.extent.clone()));
             }
+            if let Some(path) = self.locate_preserved_copy(&bound)
+                && !bound.source.path.exists()
+            {
+                bound.source.path = path;
+            }
             let is_displaced = |earlier: &&Arc<HeldSegment>| {
                 let absent_groups = earlier.bound.get_absent_groups();
                 (is_pinned
@@ -221,6 +226,11 @@ impl HeldVersion {
 
     pub(super) fn get_binding_path(&self, number: u64, extension: &str) -> PathBuf {
         self.directory.join(format!("{number}.{extension}"))
+    }
+
+    /// Returns the path in this directory of the file of `bound`, if that is a copy of `--appendable`.
+    pub(super) fn locate_preserved_copy(&self, bound: &BoundSegment) -> Option<PathBuf> {
+        super::preserved::locate_copy(&bound.source.path, &self.directory)
     }
 
     fn get_health_path(&self) -> PathBuf {

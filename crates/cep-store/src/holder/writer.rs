@@ -33,6 +33,7 @@ use super::parts::{
     has_publications, remove_publications,
 };
 use super::pinned::StagedCopies;
+use super::preserved::read_preserved_indexes;
 use super::progress::record_progress;
 use super::recent_change::has_reliable_timestamps;
 use super::scrub::page_cache::evict_pages;
@@ -359,6 +360,12 @@ impl HolderWriter {
         publication: PublicationId,
         records: &SealedRecords,
     ) -> Result<(), HolderError> {
+        if read_preserved_indexes(&self.store.directory.get_incoming_path(publication))?.is_some() {
+            return Err(HolderError::Invalid(format!(
+                "version {} is sealed, and --appendable adds no replica; use `cep replicate`",
+                records.version.name
+            )));
+        }
         let table = self.load_staged(publication)?;
         replica::check_files(&table, records)?;
         run_on_all_cores(|| {

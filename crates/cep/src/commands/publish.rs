@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use cep_layout::{VersionName, parse_size};
 use cep_messages::publication::PartNumber;
-use cep_peer::{Client, Error, Parent, PublicationSource, PublishOptions};
+use cep_peer::{Appends, Client, Error, Parent, PublicationSource, PublishOptions};
 
 use crate::arguments::{ConfigArguments, read_selection_file};
 use crate::process::{Termination, get_signal_name};
@@ -58,6 +58,13 @@ pub struct Arguments {
     /// Also publish files outside the directory PATH to which its symbolic links lead
     #[arg(long)]
     follow_external_links: bool,
+    /// PATH will be appended to after the seal, so the node copies what that rewrites: the metadata and
+    /// partial chunks of Zarr, and NetCDF-3 headers
+    #[arg(long, requires = "path")]
+    appendable: bool,
+    /// The only dimension along which Zarr arrays grow, so that fewer chunks are copied
+    #[arg(long = "append-dim", value_name = "NAME", requires = "appendable")]
+    append_dimension: Option<String>,
 }
 
 pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
@@ -99,6 +106,9 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
             selection: selection.map(|file| file.patterns),
             part: arguments.part,
             follow_external_links: arguments.follow_external_links,
+            appends: arguments.appendable.then_some(Appends {
+                dimension: arguments.append_dimension,
+            }),
         },
     };
     let mut termination = Termination::listen()?;

@@ -60,6 +60,13 @@ impl HolderWriter {
                 is_dropped(segment, is_stored_as_pinned(segment))
             });
             let dropped = Vec::from_iter(dropped);
+            for path in dropped
+                .iter()
+                .filter_map(|bound| held.locate_preserved_copy(bound))
+            {
+                // A copy that stays is removed with its layer.
+                let _ = std::fs::remove_file(path);
+            }
             if binding.segments.is_empty() {
                 version.remove_binding_files(number);
                 version.binding_numbers.remove(&number);
