@@ -288,7 +288,9 @@ pub(super) fn check_free_space(
 ) -> Result<(), HolderError> {
     let status = rustix::fs::statvfs(directory).map_err(std::io::Error::from);
     let status = status.context("access", directory)?;
-    let reserved_bytes = (status.f_blocks * status.f_frsize / 20).min(max_reserved_bytes);
+    // Like `df`, this omits the blocks that only root may use.
+    let usable_count = status.f_blocks.saturating_sub(status.f_bfree) + status.f_bavail;
+    let reserved_bytes = (usable_count * status.f_frsize / 20).min(max_reserved_bytes);
     let available_bytes = (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes);
     // Some FUSE file systems report no size.
     if status.f_blocks == 0 || required_bytes <= available_bytes {
