@@ -20,8 +20,9 @@ use super::{MAX_BATCH_EVENTS, SessionId};
 /// The most assignment results in a merged report. A receiver has far fewer assignments.
 const MAX_MERGED_RESULT_COUNT: usize = 4096;
 
-/// The events of a batch that the attachments of delegated tasks get ahead of the reports.
-const MIN_DELEGATED_EVENT_COUNT: usize = MAX_BATCH_EVENTS / 2;
+/// The further events of a batch for the attachments of delegated tasks. They take about a third of a
+/// saturated thread.
+const MAX_DELEGATED_EVENT_COUNT: usize = 4096;
 /// The number of missing cells up to which a snapshot is that of a small request.
 const MAX_SMALL_CELL_COUNT: u64 = 9;
 
@@ -158,11 +159,11 @@ impl<A> Inbox<A> {
     /// Like [`Self::take_urgent`], and continues with the attachments and then the other mailboxes.
     pub fn take_batch(&mut self, batch: &mut Vec<(SessionId, Input<A>)>) {
         self.take_urgent(batch);
-        let (mailboxes, delegated) = (&mut self.mailboxes, &mut self.delegated_queue);
+        let mailboxes = &mut self.mailboxes;
         Self::take_mailboxes(mailboxes, &mut self.priority_queue, batch, MAX_BATCH_EVENTS);
-        Self::take_mailboxes(mailboxes, delegated, batch, MIN_DELEGATED_EVENT_COUNT);
         Self::take_mailboxes(mailboxes, &mut self.queue, batch, MAX_BATCH_EVENTS);
-        Self::take_mailboxes(mailboxes, delegated, batch, MAX_BATCH_EVENTS);
+        let max_length = batch.len() + MAX_DELEGATED_EVENT_COUNT;
+        Self::take_mailboxes(mailboxes, &mut self.delegated_queue, batch, max_length);
     }
 
     fn take_mailboxes(
@@ -421,13 +422,13 @@ mod tests {
     #[test]
     fn delegated_tasks_and_reports_share_a_batch() {
         let (mut inbox, mut batch) = (Inbox::default(), Vec::new());
-        for id in 0..1000 {
+        for id in 0..5000 {
             inbox.push(SessionId(id), create_attachment(PeerKind::DelegatedTask));
         }
-        (1000..2000).for_each(|id| inbox.push(SessionId(id), create_progress(0..1)));
+        (5000..6000).for_each(|id| inbox.push(SessionId(id), create_progress(0..1)));
         inbox.take_batch(&mut batch);
-        let attachment_count = batch.iter().filter(|(id, _)| id.0 < 1000).count();
-        assert_eq!((attachment_count, batch.len()), (256, 512));
+        let attachment_count = batch.iter().filter(|(id, _)| id.0 < 5000).count();
+        assert_eq!((attachment_count, batch.len()), (4096, 4096 + 512));
     }
 
     #[test]

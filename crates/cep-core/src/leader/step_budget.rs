@@ -1,17 +1,14 @@
 //! Divides the leader's thread between reading events and planning.
 
-use std::ops::Range;
 use std::time::Duration;
 
-/// The most events that the driver handles between two steps.
+/// The most events that the driver handles between two steps, apart from delegated tasks' attachments.
 pub const MAX_BATCH_EVENTS: usize = 512;
 /// With one step per batch, a thread that is short of CPU time would read reports and assign almost
 /// nothing. See `journal/dispatch-policy.md`.
 const EVENTS_PER_STEP: usize = 2;
-/// The steps end after this multiple of the batch's duration, or after the least duration. New
-/// requests would otherwise wait for hundreds of long steps.
-const MAX_DURATION_FACTOR: u32 = 3;
-const MIN_STEPS_DURATION: Duration = Duration::from_millis(5);
+/// New requests would otherwise wait for hundreds of long steps.
+const MAX_STEPS_DURATION: Duration = Duration::from_millis(50);
 
 /// The steps that the driver may run before it reads the next batch of events.
 #[derive(Debug)]
@@ -21,13 +18,11 @@ pub struct StepBudget {
 }
 
 impl StepBudget {
-    /// Returns the budget after a batch of `event_count` events, which took the times `batch`. It
-    /// allows at least one step.
-    pub fn new(event_count: usize, batch: Range<Duration>) -> Self {
-        let duration = MAX_DURATION_FACTOR * (batch.end - batch.start);
+    /// Returns the budget after a batch of `event_count` events. It allows at least one step.
+    pub fn new(now: Duration, event_count: usize) -> Self {
         Self {
             remaining_count: 1 + event_count / EVENTS_PER_STEP,
-            deadline: batch.end + duration.max(MIN_STEPS_DURATION),
+            deadline: now + MAX_STEPS_DURATION,
         }
     }
 
@@ -52,14 +47,14 @@ mod tests {
 
     #[test]
     fn long_steps_end_the_budget() {
-        let mut budget = StepBudget::new(512, Duration::ZERO..Duration::from_millis(10));
+        let mut budget = StepBudget::new(Duration::from_millis(10), 512);
         let take_step = |time_ms| budget.take_step(Duration::from_millis(time_ms), false);
-        assert_eq!([10, 39, 40, 41].map(take_step), [true, true, true, false]);
+        assert_eq!([10, 59, 60, 61].map(take_step), [true, true, true, false]);
     }
 
     #[test]
     fn orphans_are_replaced_beyond_the_budget() {
-        let mut budget = StepBudget::new(2, Duration::ZERO..Duration::ZERO);
+        let mut budget = StepBudget::new(Duration::ZERO, 2);
         let has_orphans = [true, false, true, false, false, true, false];
         assert_eq!(
             has_orphans.map(|has_orphans| budget.take_step(Duration::ZERO, has_orphans)),

@@ -145,7 +145,7 @@ impl LeaderThread {
             let event_count = self.batch.len();
             self.handle_batch();
             let now = self.origin.elapsed();
-            let budget = StepBudget::new(event_count, started_at..now);
+            let budget = StepBudget::new(now, event_count);
             for inspection in pending_inspections.drain(..) {
                 if let Some(leader) = self.get_serving_leader() {
                     inspection(leader, now);

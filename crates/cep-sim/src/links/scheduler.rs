@@ -209,7 +209,7 @@ impl Scheduler {
         self.busy_until = self.busy_until.max(now) + MIN_STEP_TIME;
         let mut batch = Vec::new();
         self.inbox.take_urgent(&mut batch);
-        let (budget, started_at) = (self.budget.take(), self.busy_until);
+        let budget = self.budget.take();
         if budget.is_none() {
             self.inbox.take_batch(&mut batch);
             self.measure_call("synchronize", |state, now| leader.synchronize(now, state));
@@ -219,7 +219,7 @@ impl Scheduler {
             self.handle_input(&mut leader, session, input);
         }
         let now = self.busy_until;
-        let mut budget = budget.unwrap_or_else(|| StepBudget::new(event_count, started_at..now));
+        let mut budget = budget.unwrap_or_else(|| StepBudget::new(now, event_count));
         leader.record_busy_time(std::mem::take(&mut self.busy_time));
         if budget.take_step(now, leader.has_orphans()) {
             self.has_work = self.measure_call("run_step", |_, now| leader.run_step(now));
