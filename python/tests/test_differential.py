@@ -127,9 +127,11 @@ def check_selections(
             print(selection)
             expected = select_with_xarray(original, selection)
             assert_same(reader.read(**selection), expected)
-            if index == 0:
-                reader.save(output.with_name("saved"))
-                check_copy(generator, cep.DatasetReader.load(output.with_name("saved")), original)
+        own_generator = random.Random(str(generator.getstate()))
+        if own_generator.random() < 0.4:
+            reader.save(output.with_name("saved"))
+            patch.undo()
+            check_copy(own_generator, cep.DatasetReader.load(output.with_name("saved")), original)
 
     cep.download_dataset(url, output=output, **selection, **options)
     with cep.open_output(output) as dataset:

@@ -14,6 +14,7 @@ from typing import Any
 from unittest.mock import Mock
 
 import distributed
+import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
@@ -195,6 +196,29 @@ def test_saved_reader_opens_only_the_files_that_it_reads(
     assert not get_size.called
     xr.testing.assert_identical(reader.read(isel={"time": 5}), ORIGINAL.isel(time=5))
     assert {call.args[1] for call in get_size.call_args_list} == {f"{version}/zlib-2.nc"}
+
+
+def test_saved_reader_keeps_unusual_types(cluster: LocalCluster, tmp_path: Path) -> None:
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
+        for name in ("name", "lag"):
+            file.createDimension(name, 2)
+        file.createVariable("name", str, ["name"])[:] = np.array(["é", "b"], object)
+        file.createVariable("lag", "i4", ["lag"]).setncatts(
+            {"units": "hours", "range": [0, np.inf]}
+        )
+        file["lag"][:] = [0, 6]
+        kind = file.createEnumType("u1", "kind", {"land": 0, "sea": 1})
+        file.createVariable("mask", kind, ["name"], fill_value=0)[:] = [1, 0]
+        pair = file.createCompoundType(np.dtype([("a", "i2"), ("b", "f8", 2)]), "pair")
+        file.createVariable("pairs", pair, ["lag"])[:] = np.ones(2, pair.dtype)
+        file.setncattr_string("names", ["a", "b"])
+    options = {"decode_timedelta": xr.coders.CFTimedeltaCoder("s"), "mask_and_scale": False}
+    original = cep.DatasetReader(f"{cluster.publish_path(tmp_path)}/a.nc", **options)
+    original.save(tmp_path / "saved")
+    reader = cep.DatasetReader.load(tmp_path / "saved")
+    xr.testing.assert_identical(reader.read(sel={"name": "é"}), original.read(sel={"name": "é"}))
+    np.testing.assert_equal(reader.variables, original.variables)
+    assert reader.variables["mask"].encoding["dtype"].metadata["enum"] == {"land": 0, "sea": 1}
 
 
 def test_saved_reader_keeps_its_refusals(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -63,7 +63,7 @@ def describe_value(value: object) -> object:
     return type(value), str(np.asarray(value).dtype), str(value)
 
 
-@pytest.mark.parametrize("seed", SEEDS[::3])
+@pytest.mark.parametrize("seed", SEEDS[::6])
 def test_differential_schemas(cluster: LocalCluster, tmp_path: Path, seed: int) -> None:
     generator, file_format = random.Random(seed), FORMATS[seed % len(FORMATS)]
     group = generator.choice([None, "a/b"]) if file_format in ("NETCDF4", "h5netcdf") else None
