@@ -1,5 +1,6 @@
 """The files of a dataset. They open on demand, and their variables are decoded on demand."""
 
+import itertools
 import uuid
 import weakref
 from collections import deque
@@ -13,11 +14,12 @@ import xarray as xr
 from xarray.conventions import decode_cf_variables
 
 from cep._formats import EncodedArray, EncodedDataset
-from cep._formats.opener import BatchOpener, Opener
+from cep._formats.opener import Batch, BatchOpener, Opener
 from cep._storage import ClusterStorage, Storage
 from cep._times import check_index_times, decode_plain_times, has_time_units
 from cep.errors import InvalidRequestError
 
+_FIRST_BATCH_SIZE = 32
 _TIME_KEYS, _PACKING_KEYS = ("units", "calendar"), ("scale_factor", "add_offset")
 
 
@@ -175,22 +177,26 @@ class FileSet:
                     f"the digest {expected}; open it again from its URL"
                 )
 
-    def _iter_batches(self, indexes: Sequence[int]) -> Iterator[list[OpenFile]]:
-        for start in range(0, len(indexes), self._opener.batch_size):
-            batch = indexes[start : start + self._opener.batch_size]
-            urls = [self.options.urls[index] for index in batch]
-            datasets = self._opener.open_files(urls)
-            self.check_digests(urls)
-            yield [
-                self._files.setdefault(index, OpenFile(url, dataset, self.options.decode_options))
-                for index, url, dataset in zip(batch, urls, datasets, strict=True)
-            ]
+    def _iter_batches(self, indexes: Sequence[int]) -> Iterator[tuple[list[OpenFile], Batch]]:
+        size = self._opener.batch_size
+        # A small first batch tells the opener which blocks the others need.
+        starts = [0, *range(min(size, _FIRST_BATCH_SIZE), len(indexes), size)] if indexes else []
+        for start, stop in itertools.pairwise([*starts, len(indexes)]):
+            urls = [self.options.urls[index] for index in indexes[start:stop]]
+            with self._opener.open_batch(urls) as batch:
+                self.check_digests(urls)
+                items = zip(indexes[start:stop], urls, batch.datasets, strict=True)
+                options = self.options.decode_options
+                yield (
+                    [self._files.setdefault(i, OpenFile(u, d, options)) for i, u, d in items],
+                    batch,
+                )
 
     def read_schemas(self, checks_times: bool) -> list[FileSchema]:
         """Opens all files, and decodes each by its own attributes, as far as its schema needs."""
         templates: dict[Hashable, _Template] = {}
         schemas: list[FileSchema] = []
-        for files in self._iter_batches(range(len(self.options.urls))):
+        for files, batch in self._iter_batches(range(len(self.options.urls))):
             decoded, arrays = {}, []
             for file in files:
                 structure = file.encoded.structure
@@ -207,7 +213,7 @@ class FileSet:
                     templates[structure] = template
                 if len(self.options.urls) > 1:
                     file.encoded.release_handle()
-            self._opener.cache_values(arrays)
+            batch.cache_values(arrays)
             schemas += [
                 decoded[file].schema
                 if file in decoded

@@ -12,6 +12,8 @@ from cep._fork import CachedProperty
 from cep._storage import ClusterStorage, Read, StorageFile
 
 _BLOCK_BYTES = 8 * 1024
+# A dataset keeps this many for each file, so that most reads find their headers.
+_MAX_KEPT_BLOCK_COUNT = 10
 
 _Value = TypeVar("_Value")
 
@@ -63,15 +65,20 @@ class PrefetchedFile:
 
     def get_cached_range(self, start: int, end: int) -> bytes | None:
         """Returns a nonempty range if all of its blocks have arrived."""
-        index, offset = divmod(start, _BLOCK_BYTES)
-        if end > self.size or (content := self.blocks.get(index)) is None:
+        blocks, (index, offset) = self.blocks, divmod(start, _BLOCK_BYTES)
+        if end > self.size or (content := blocks.get(index)) is None:
             return None
         if offset + end - start > _BLOCK_BYTES:
             indexes = _list_blocks(start, end)
-            if not all(item in self.blocks for item in indexes):
+            if not all(item in blocks for item in indexes):
                 return None
-            content = b"".join(map(self.blocks.__getitem__, indexes))
+            content = b"".join(map(blocks.__getitem__, indexes))
         return content[offset : offset + end - start]
+
+    def drop_blocks(self) -> None:
+        """Keeps only the first blocks that the parsers have used."""
+        indexes = sorted(self.used_blocks)[:_MAX_KEPT_BLOCK_COUNT]
+        self.blocks, self.used_blocks = {index: self.blocks[index] for index in indexes}, set()
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self.get_cached_range(start, end) or self._file.fetch_range(start, end)

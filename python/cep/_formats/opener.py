@@ -2,9 +2,10 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 
@@ -20,26 +21,31 @@ if TYPE_CHECKING:
     from cep._formats.netcdf4_series import SeriesOpener
 
 
+class Batch(NamedTuple):
+    datasets: list[EncodedDataset]
+    cache_values: Callable[[Sequence[EncodedArray]], None] = lambda _: None
+    """Loads those of the given arrays into memory for which that is faster than a later read."""
+
+
 class Opener:
     """Opens the group `group_path` of one file after the other, each with its library."""
+
+    batch_size = 1
 
     def __init__(self, storage: Storage, group_path: str) -> None:
         self._storage, self._group_path = storage, group_path
         self._netcdf3 = netcdf3.NetCdf3Opener(storage)
 
-    batch_size = 1
-
-    def open_files(self, urls: Sequence[str]) -> list[EncodedDataset]:
-        """A directory is a Zarr group, and any other file NetCDF."""
-        return [
+    @contextmanager
+    def open_batch(self, urls: Sequence[str]) -> Iterator[Batch]:
+        """A directory is a Zarr group, and any other file NetCDF. They stay open on exit."""
+        datasets = [
             self._open_directory(url)
             if self._storage.get_size(url) is None
             else self._open_file(url, self._storage.open_file(url))
             for url in urls
         ]
-
-    def cache_values(self, arrays: Sequence[EncodedArray]) -> None:
-        """Loads those of `arrays` into memory for which that is faster than reading on demand."""
+        yield Batch(datasets)
 
     def _open_directory(self, url: str) -> EncodedDataset:
         from cep._formats.zarr import open_zarr
@@ -68,13 +74,12 @@ class Opener:
 class BatchOpener(Opener):
     """Opens a batch of NetCDF files in a few round trips. Threads may share it."""
 
-    batch_size = 512
+    batch_size = 256
 
     def __init__(self, storage: ClusterStorage, group_path: str) -> None:
         super().__init__(storage, group_path)
         self._cluster = storage
-        self._files: dict[str, PrefetchedFile] = {}
-        # The blocks that most files of the previous batch have needed.
+        # The blocks that a quarter of the files of the previous batch have needed.
         self._predicted_blocks = {0}
 
     @CachedProperty
@@ -83,7 +88,8 @@ class BatchOpener(Opener):
 
         return SeriesOpener(self._storage, self._group_path)
 
-    def open_files(self, urls: Sequence[str]) -> list[EncodedDataset]:
+    @contextmanager
+    def open_batch(self, urls: Sequence[str]) -> Iterator[Batch]:
         # Empty reads locate all files at once, so that `get_size` needs no request.
         execute_reads(self._storage, [Read(url, None, 0, 0) for url in urls])
         files = {
@@ -105,9 +111,11 @@ class BatchOpener(Opener):
                 dataset = result or self._open_file(url, files[url].open_file())
             dataset.release_handle()
             datasets.append(dataset)
-        self._files = files
-        self._predict_blocks(list(files.values()))
-        return datasets
+        yield Batch(datasets, partial(self._cache_values, files))
+        counts = Counter(index for file in files.values() for index in file.used_blocks)
+        self._predicted_blocks = {0, *(i for i, count in counts.items() if 4 * count > len(files))}
+        for file in files.values():
+            file.drop_blocks()
 
     def _parse_file(self, file: PrefetchedFile) -> EncodedDataset | Hdf5Scan | None:
         """Returns None for a file that is left to `_open_file`, which also words the errors."""
@@ -123,10 +131,10 @@ class BatchOpener(Opener):
             pass
         return None
 
-    def cache_values(self, arrays: Sequence[EncodedArray]) -> None:
-        # Another thread may have opened a later batch. Its arrays then read on demand.
-        files = self._files
-        arrays = [array for array in arrays if array.url in files and 0 not in array.shape]
+    def _cache_values(
+        self, files: Mapping[str, PrefetchedFile], arrays: Sequence[EncodedArray]
+    ) -> None:
+        arrays = [array for array in arrays if 0 not in array.shape]
         plans = run_parsers(self._cluster, [(files[a.url], a.plan_whole_read) for a in arrays])
         reads = [read for plan in plans if plan is not None for read in plan.reads]
         contents = [_get_cached_content(files[read.url], read) for read in reads]
@@ -137,11 +145,6 @@ class BatchOpener(Opener):
             if plan is not None:
                 values = plan.extract_values(list(itertools.islice(results, len(plan.reads))))
                 array.cached_values = np.asarray(values, array.dtype)
-        self._predict_blocks(list(files.values()))
-
-    def _predict_blocks(self, files: Sequence[PrefetchedFile]) -> None:
-        counts = Counter(index for file in files for index in file.used_blocks)
-        self._predicted_blocks = {0, *(i for i, count in counts.items() if 2 * count > len(files))}
 
 
 def _get_cached_content(file: PrefetchedFile, read: Read) -> bytes | None:
