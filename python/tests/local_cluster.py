@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -68,7 +69,19 @@ class LocalCluster:
         return version
 
     def send_signal(self, process_name: str, number: signal.Signals) -> None:
-        os.kill(int((self.directory / process_name / "pid").read_text()), number)
+        """After `SIGSTOP` it waits, since the threads run until one has taken the signal."""
+        process_id = int((self.directory / process_name / "pid").read_text())
+        os.kill(process_id, number)
+        while number == signal.SIGSTOP and _has_running_thread(process_id):
+            time.sleep(0.005)
+
+
+def _has_running_thread(process_id: int) -> bool:
+    for path in Path(f"/proc/{process_id}/task").glob("*/stat"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if path.read_text().rpartition(")")[2].split()[0] not in "TtZX":
+                return True
+    return False
 
 
 @contextlib.contextmanager
