@@ -33,6 +33,8 @@ from workload import (
 )
 
 MAX_CLASS_COUNT = 900
+MIN_CLASSES_PER_HOLDER = 32
+"""With fewer, the sample would overload some holders by chance, and exceed real makespans."""
 UNIT_BYTES = 1e6
 
 
@@ -176,7 +178,9 @@ def solve_program(workload: Workload, classes: list[LeafClass], start_s: float) 
 
 
 def compute_class_bound(workload: Workload, floor: Bound) -> float:
-    """Return the greater of the floor and the program's result."""
+    """Return the greater of the floor and the program's result, or the floor for many holders."""
+    if MIN_CLASSES_PER_HOLDER * len(workload.holders) > MAX_CLASS_COUNT:
+        return floor.bound_s
     classes = list_classes(workload, floor.requested_bytes)
     starts_s = sorted({w.id: w.start_s for leaves in classes for w in leaves.workers}.values())
     times_s = {0, starts_s[len(starts_s) // 2]}
