@@ -21,7 +21,7 @@ pub use unions::is_union_stage_working;
 const MIN_SEND_COUNT: f64 = 6.0;
 /// The demand of a region's waiters over their own upload capacity from which they need help.
 const MIN_DEMAND_SHARE: f64 = 0.85;
-/// The price of a holder from which its cells are hot with 2 waiters, and not only with 4.
+/// The price of a holder from which its uncopied cells are hot with 2 waiters, and not only with 4.
 const SCARCE_HOLDER_PRICE: f64 = 1.5;
 /// The number of receivers that each staged copy serves at most.
 const FAN_OUT: u32 = 128;
@@ -300,13 +300,13 @@ impl Stages {
                 let index = (start + offset) % regions.len();
                 let region = regions[index].as_deref()?;
                 let (id, counts) = (index as RegionId, &region.waiters.counts);
-                let mut cells = counts.select_at_least(1) & version.get_stored_cells(id);
-                if cells & !counts.select_at_least(2) != 0 {
+                let mut cells = counts.select_at_least(2) & version.get_stored_cells(id);
+                let uncopied = counts.select_at_least(1) & !region.relays.counts.select_positive();
+                if uncopied & !cells != 0 {
                     let is_scarce = |replica: &&Replica| {
                         state.network.get_uplink(replica.holder).price >= SCARCE_HOLDER_PRICE
                     };
-                    cells &=
-                        counts.select_at_least(2) | version.select_exclusive_cells(id, is_scarce);
+                    cells |= uncopied & version.select_exclusive_cells(id, is_scarce);
                 }
                 (cells != 0).then_some((id, region, cells))
             })
