@@ -43,17 +43,17 @@ Each byte is hashed once, just before the exchange. A pass at the start would re
 
 ## Measurements
 
-`bench/update.py`, one run on 8 cores of a loaded machine, over loopback, with everything in the page cache and without LTO:
+`bench/update.py`, two runs on 8 cores of a loaded machine, over loopback, with everything in the page cache and without LTO:
 
 | Change | Update | Received | New download |
 |---|---|---|---|
-| A file of 5 MB beside 100 of 5.44 MB | 0.28 s | 5,000,000 | 0.61 s |
-| The same beside 100,000 of 1 kB | 4.0 s | 5,000,000 | 2.3 s |
-| 5 MB and a header in one file of 544 MB | 0.70 s | 5,000,512 | 0.42 s |
-| 50 regions of 100 kB in that file | 0.87 s | 5,436,416, with subtrees of 16 KiB fetched whole | 0.36 s |
-| All of that file | 1.38 s | 544,000,000 | 0.39 s |
+| A file of 5 MB beside 100 of 5.44 MB | 0.28 s, 0.20 s | 5,000,000 | 0.61 s, 0.52 s |
+| The same beside 100,000 of 1 kB | 4.0 s, 4.0 s | 5,000,000 | 2.3 s, 2.4 s |
+| 5 MB and a header in one file of 544 MB | 0.70 s, 0.59 s | 5,000,512 | 0.42 s, 0.43 s |
+| 50 regions of 100 kB in that file | 0.87 s, 0.95 s | 5,436,416 with subtrees of 16 KiB fetched whole; 5,178,112 with 4 KiB, as now | 0.36 s, 0.39 s |
+| All of that file | 1.38 s, 1.21 s | 544,000,000 | 0.39 s, 0.42 s |
 
-So an update saves bytes always, and time only on a link below about 6 Gbit/s or with large unchanged files. What stands in the way, by counting the
+So over loopback an update saves time only with large unchanged files. No slower link was measured. What stands in the way, by counting the
 operations (nothing was profiled):
 
 - A changed file is hashed three times: for the comparison, as the copy is verified, and as proof that it is unmodified. The earlier journal has the hashes for the
