@@ -107,8 +107,8 @@ impl DemandIndex {
         self.versions.get(&version)?[region as usize].as_deref()
     }
 
-    /// Replaces the cells of a request that has no assigned ones, and returns whether they differ.
-    /// [`Self::run_step`] then creates its entries.
+    /// Replaces the cells of a request that has no assigned ones, and returns whether
+    /// [`Self::run_step`] must create its entries.
     pub fn set_cells(
         &mut self,
         key: PeerKey,
@@ -117,21 +117,27 @@ impl DemandIndex {
         held: &RangeSet,
     ) -> bool {
         let hash = FxBuildHasher.hash_one((missing, held));
-        if self.requests[key].snapshot_hash.replace(hash) == Some(hash)
-            || self.requests[key].has_cells(missing, held)
-        {
+        if self.requests[key].snapshot_hash.replace(hash) == Some(hash) {
+            return false;
+        }
+        let [missing, held] = [missing, held].map(|cells| cells.clip(layout.get_cells()));
+        let cells = UnindexedCells {
+            missing,
+            held,
+            next_region: 0,
+        };
+        if self.update_entries(key, &cells) {
             return false;
         }
         self.remove_entries(key);
         let open_limit = self.get_open_entry_limit();
-        let request = &mut self.requests[key];
-        let [missing, held] = [missing, held].map(|cells| cells.clip(layout.get_cells()));
+        let (request, missing, held) = (&mut self.requests[key], &cells.missing, &cells.held);
         request.missing_cell_count = missing.count();
         if !std::mem::replace(&mut request.has_snapshot, true) {
             let sampled = if held.count() > missing.count() {
-                &held
+                held
             } else {
-                &missing
+                missing
             };
             request.shape = Shape::estimate(
                 layout,
@@ -147,11 +153,40 @@ impl DemandIndex {
         let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
         request.entries.reserve(entry_count);
         request.open_entries.reserve(entry_count);
-        request.unindexed = Some(UnindexedCells {
-            missing,
-            held,
-            next_region: 0,
-        });
+        request.unindexed = Some(cells);
+        true
+    }
+
+    /// Gives a fully indexed request the `cells` of a snapshot, if it has an entry for each of their
+    /// regions. Returns whether it did. The snapshots of a large request differ in few entries.
+    fn update_entries(&mut self, key: PeerKey, cells: &UnindexedCells) -> bool {
+        let request = &mut self.requests[key];
+        if !request.has_snapshot || request.unindexed.is_some() {
+            return false;
+        }
+        let mut masks = vec![(0, 0); request.entries.len()];
+        for (region, missing, held) in cells.iter_regions() {
+            let Some(index) = request.entry_indexes.get(region) else {
+                return false;
+            };
+            masks[index as usize] = (missing, held & !missing);
+        }
+        request.missing_cell_count = cells.missing.count();
+        (request.complete_entries).retain(|&index| masks[index as usize].0 == 0);
+        for (index, (missing, held)) in (0..).zip(masks) {
+            let request = &mut self.requests[key];
+            let entry = &request.entries[index as usize];
+            if (entry.missing, entry.held) != (missing, held) {
+                if entry.missing != 0 && missing == 0 {
+                    request.complete_entries.push_back(index);
+                }
+                entry.copied.set(0);
+                request.stored_revision.set(None);
+                self.update_entry(key, index, |entry| {
+                    (entry.missing, entry.held) = (missing, held)
+                });
+            }
+        }
         true
     }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cep_layout::{RangeSet, Selection, VersionId};
+use cep_layout::{Selection, VersionId};
 use cep_messages::dispatch::StreamWindow;
 use cep_messages::share::Share;
 
@@ -12,7 +12,7 @@ use super::entry_indexes::EntryIndexes;
 use super::region::{EntryIndex, UNLISTED};
 use super::shape::Shape;
 use super::unindexed::UnindexedCells;
-use crate::cells::{self, CellMask, RegionId};
+use crate::cells::{CellMask, RegionId};
 use crate::region_set::RegionSet;
 
 /// The state of one request in one region.
@@ -148,24 +148,6 @@ impl Request {
     pub fn find_entry(&self, region: RegionId) -> Option<(EntryIndex, &Entry)> {
         let index = self.entry_indexes.get(region)?;
         Some((index, self.get_entry(index)))
-    }
-
-    /// Returns whether the request is fully indexed, with exactly these cells.
-    pub(super) fn has_cells(&self, missing: &RangeSet, held: &RangeSet) -> bool {
-        let is_equal = |set: &RangeSet, get_cells: fn(&Entry) -> CellMask| {
-            let counts = self
-                .entries
-                .iter()
-                .map(|entry| get_cells(entry).count_ones());
-            counts.map(u64::from).sum::<u64>() == set.count()
-                && cells::iter_masks(set.iter()).all(|(region, cells)| {
-                    (self.find_entry(region)).is_some_and(|(_, entry)| get_cells(entry) == cells)
-                })
-        };
-        self.has_snapshot
-            && self.unindexed.is_none()
-            && is_equal(missing, |entry| entry.missing)
-            && is_equal(held, |entry| entry.held)
     }
 
     pub fn has_unindexed_cells(&self) -> bool {

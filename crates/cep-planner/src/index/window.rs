@@ -29,6 +29,9 @@ impl Request {
 impl DemandIndex {
     /// Replaces the window of a stream.
     pub fn set_window(&mut self, key: PeerKey, layout: &Layout, window: &StreamWindow) {
+        if self.requests[key].window.as_deref() == Some(window) {
+            return;
+        }
         let old = self.requests[key].window.replace(Box::new(window.clone()));
         let old = old.unwrap_or_default();
         let changed: RangeSet = [

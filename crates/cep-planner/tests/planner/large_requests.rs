@@ -1,9 +1,11 @@
 //! Requests with many regions, such as the union of a host's tasks.
 
+use std::time::Duration;
+
 use cep_layout::PeerId;
 
-use crate::add_worker;
 use crate::cluster::{Cluster, SEGMENT_BYTES};
+use crate::{TIMEOUT, add_worker};
 
 #[test]
 fn an_assignment_spans_distant_regions_of_its_holder() {
@@ -20,6 +22,21 @@ fn an_assignment_spans_distant_regions_of_its_holder() {
     let assignment = assignments.find(|assignment| assignment.source.peer == PeerId(0));
     assert!(assignment.unwrap().cells.subtract(&expected).count() <= 2);
     assert_eq!(assignment.unwrap().cells.bounds(), expected.bounds());
+}
+
+#[test]
+fn a_snapshot_restores_cells_without_indexing_the_request_again() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0, 1]; 6]);
+    let worker = add_worker(&mut cluster, 0..6 * SEGMENT_BYTES);
+    assert!(cluster.run_until_complete(TIMEOUT));
+    cluster.run_planner();
+    let receiver = cluster.receivers.get_mut(&worker).unwrap();
+    receiver.missing = (2 * SEGMENT_BYTES..3 * SEGMENT_BYTES).into();
+    receiver.held = receiver.held.subtract(&receiver.missing);
+    cluster.send_snapshot(worker);
+    assert!(!cluster.planner.is_indexing());
+    // A later snapshot must not be what restores them.
+    assert!(cluster.run_until_complete(Duration::from_millis(2900)));
 }
 
 #[test]
