@@ -1,5 +1,7 @@
 # The leader with 128,000 tasks
 
+The figures with agents are for those that merge only overlapping tasks. [Later work](planner-effort.md) has one receiver per host.
+
 ## Problem
 
 `cargo xtask bench control` has 1,000 hosts of 128 tasks and 400 holders at 100 Gbit/s in racks, 50 users, and 200 jobs on 0.9 PB. Half of the
