@@ -19,7 +19,7 @@ verifying once and writing are 2.8 s of that, so the ratio to the limit is that 
 | Small requests are fetched like direct reads while the host has a large one | The slowest `cep get` of 64 KiB during the job: 1.7 to 3.8 s → 0.3 s |
 | A stream behind an agent keeps no consumed bytes, and its window depends on its size | 128 streams of 32 MiB: page faults of the tasks 419,000 → 190,000, and no gain in CPU time here |
 | A block is announced only to the tasks whose bounds contain it. The futures of the start are boxed | Not measured by themselves. The profile had 2% and 80 page faults per task for them |
-| A group whose receiver has nothing to pull is replaced after an eighth of its delay | See the table at full size |
+| A group whose receiver has nothing to pull is replaced after an eighth of its delay | No gain with 128 tasks 8 ms apart on 8 cores. The log of a run had shown a task that waited 0.3 s for its replacement |
 
 **Wrong guess.** The socket's two copies and its allocations were 15% of the profile, so shared memory was to give a large gain. The one copy
 that replaces them reads memory that is in no CPU cache, and took 7%; the buffer's page faults took most of the rest.
@@ -32,12 +32,33 @@ that replaces them reads memory that is in no CPU cache, and took 7%; the buffer
 |---|---|
 | Tasks map the cache itself | It saves the one copy, 4 to 7% here. Shared memory has no huge pages by default, and is [three times as expensive to fill](host-agent.md). A mapping outlives a revocation, and a slab could be reused only when every reader has released it |
 | `vmsplice` of the cache's pages | A user's pipes get 64 MiB in all, and a task could keep a page and see its later content |
-| Reuse of a slab as soon as its tasks have read it | The agent cannot know whether a later task or another host needs it, and `staggered` must stay at 1.05 copies. The first touch of the cache was 2% here, and at most 8% on the real hosts. `--cache-memory` bounds it |
+| Reuse of a slab as soon as its tasks have read it, on every host | The agent cannot know whether a later task or another host needs it, and `staggered` must stay at 1.05 copies. The first touch of the cache was 2% here |
+
+## Reuse of slabs where memory is expensive
+
+I first estimated the cache's first touch at 8% on the real hosts. A later profile there had 14%, or about 5 s per GB, which is more than pulling the bytes costs.
+The cache now times the first page of each new slab. Above 1 s/GB, and beyond a third of its capacity, it reuses slabs that only their first tasks have read, and grows
+with 3% of a core. **Its gain is not measured,** since memory is cheap on this machine. It has two possible costs: relays lose their bytes earlier, and each eviction
+changes the receiver's window, which is work for the leader.
+
+## At full size
+
+`bench/one_host.py` on an idle 32-core EPYC, with all but the last change of the table. Makespan, and CPU seconds per GB, of one or two runs after a warm-up.
+
+| Case | Agent | Control | Target |
+|---|---|---|---|
+| `together` | 2.32, 2.33 s; 2.25 | nginx 3.31, 3.39 s; local copies 1.44, 1.54 | **Missed:** 0.69 of nginx's time (0.5). 1.5 times the CPU time (1.5) |
+| `staggered` | 1.15; 1.00 copies | Local copies 0.58 | **Missed:** 2.0 times (1.5). It did not time out |
+| `disjoint` | 1.22, 1.35 s | No agent 0.93 s | **Missed:** 38% slower (10%) |
+| `single` | 1.45, 1.56 s | No agent 1.28, 1.31 s | **Missed:** 16% slower (10%) |
+| `streams`, through pipes | 2.79 s; 3.54 | Local copies 1.27 | **Missed** |
+
+`bench/python/shared_agent.py`: 1.000 copies for 64 Zarr readers, and 1.003 for 32 staggered calls of `read_dataset` (target: 1.1).
 
 ## Return to a restarted agent
 
 A task whose agent has failed pulls by itself for 11 s, in which its own detector would suspect a holder. If that has found nothing, it counts as the last status of
-an agent, and the next agent is treated like any successor. So the 30 s need no new rule (`return_to_agent_delays_report.py`: reports after 16 to 20 s).
+an agent, and the next agent is treated like any successor. So the 30 s need no new rule (`return_to_agent_delays_report.py`: reports after 16 to 20 s). In the local workload with download limits, all 128 tasks returned, and their outputs were correct.
 The task drops its pulls at a moment when it stores none, and returns only to an agent that has accepted its credential. A task that has left because of a
 suspect holder never returns: the two detectors could disagree, and each change would start the other's clock again.
 

@@ -143,7 +143,8 @@ impl Cache {
             let mut buffer;
             (buffer, pin) = {
                 let mut state = self.state.lock();
-                state.slabs.make_room(data.len());
+                // A slab whose blocks wait for the disk cannot be reused at once.
+                state.slabs.make_room(data.len(), self.disk.is_none());
                 state.forget_evicted(self.disk.as_deref());
                 state.slabs.allocate(data.len())
             };
