@@ -77,6 +77,10 @@ A log of each worker's reasons for a suspicion showed the second cause in a fail
 
 Those two suspicions probably concerned a node that had lost its session. Its admitted receivers pull without an assignment, and did not tell the leader of its answers. They do now; the gain was not measured.
 
+**A slow process is no queue.** The first version took a ping's whole round trip for its signal. In a run of the chaos checker, a holder that was short of CPU time answered after 8 s while all schedulers
+were down. Its workers then sent nothing, and reported it 16 s after it had recovered. The signal is now twice the shorter of the ping's two round trips, the TCP handshake and the exchange.
+A queue delays both, a slow process only the second, and a partition that ends only one. After real congestion, a worker without any replica can still wait up to 210 s for its next ping.
+
 **Temporary reports remain in a long pause.** With no replica, each of 96 workers would need a reply of each of 6 holders within 20 s. At 290 bytes for a ping, that is 70% of the link
 before any retransmission. A ping over UDP would cost a third of that and have no SYN-ACKs, but passes no TCP tunnel. Not tried.
 

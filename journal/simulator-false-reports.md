@@ -125,3 +125,6 @@ The first stall may be the model's: the real thread runs one step for every two 
 
 Seed 110,008,568, 1 of 10,000. No replica had ever answered the worker, so it suspected its throttled holder 8 s after its start, just after the leader had crashed. For 8 more seconds it still shared
 the rate of pings with the other waiters, although no leader passed on their replies. Its first ping came together with the report. Waiters now share that rate only while the leader's last list is under 3 s old.
+
+After that fix, and before the delay of a path replaced the round trip of a ping, no new seed had a violation: 10,000 from 120,000,000, 20,000 with streams, 600 each of `scheduler-cpu`, `holder-link`,
+`shared-cpu` and `holder-cpu`, and 100 of each other scenario. An overload seed takes 0.2 to 2 s of a busy core, so 100,000 of each would take about 100 core-hours.

@@ -43,6 +43,8 @@ pub(super) struct HolderState {
     pinged_at: Option<Duration>,
     /// The real start and the round trip of its latest answered ping.
     pub ping_reply: (Duration, Duration),
+    /// The same start, and the part of that round trip that a queue on the path explains.
+    pub path_delay: (Duration, Duration),
     /// Whether a ping has been answered without delay since the last one was sent.
     pub is_prompt: bool,
     /// When a ping last found another node at its address, and that node.

@@ -91,9 +91,16 @@ impl HolderMonitor {
         (self.holders.get(&node)).is_some_and(|it| is_recent(it.heard_at, self.time, duration))
     }
 
-    /// Returns the start and the round trip of the latest ping that `node` has answered, or zeros.
-    pub fn get_ping_reply(&self, node: NodeId) -> (Duration, Duration) {
-        (self.holders.get(&node)).map_or_else(Default::default, |holder| holder.ping_reply)
+    /// Returns the arguments of the latest [`Self::handle_path_delay`] of `node`, or zeros.
+    pub fn get_path_delay(&self, node: NodeId) -> (Duration, Duration) {
+        (self.holders.get(&node)).map_or_else(Default::default, |holder| holder.path_delay)
+    }
+
+    /// The answered ping of `node` from `sent_at` has spent `delay` in the queues of its path.
+    pub fn handle_path_delay(&mut self, node: NodeId, sent_at: Duration, delay: Duration) {
+        if let Some(holder) = self.holders.get_mut(&node) {
+            holder.path_delay = holder.path_delay.max((sent_at, delay));
+        }
     }
 
     /// Returns when the lease of `node` was found expired, if that is still valid evidence.

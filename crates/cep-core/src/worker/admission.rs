@@ -43,7 +43,7 @@ pub(super) struct ThrottledSources {
     /// The number of the interval in which suspect nodes were last pinged.
     ping_period: u64,
     pinged_at: Option<Duration>,
-    /// The start and the round trip of the latest answered ping of any of them. They may share a link.
+    /// The start and the path's delay of the latest answered ping of any of them. They may share a link.
     ping_reply: (Duration, Duration),
     /// Whether the list is from an earlier session, and the current leader has yet to learn of it.
     is_inherited: bool,
@@ -143,7 +143,7 @@ impl Worker {
 
     /// The periodic part, which precedes every probe and test.
     pub(super) fn check_admission(&mut self, now: Duration, monitor: &HolderMonitor) {
-        let replies = (self.throttled.sources.values()).map(|it| monitor.get_ping_reply(it.node));
+        let replies = (self.throttled.sources.values()).map(|it| monitor.get_path_delay(it.node));
         self.throttled.ping_reply = replies.fold(self.throttled.ping_reply, Ord::max);
         let has_leader = self.leader.has_leader(now);
         if !has_leader {

@@ -163,7 +163,15 @@ pub(super) async fn ping_holder(driver: &Arc<Driver>, node: NodeId, address: Soc
             connect.await
         }
     };
+    let connected_at = driver.origin.elapsed();
     let result = async { exchange_ping(socket?).await }.await;
+    if result.is_ok() {
+        driver.update(|state, now| {
+            // A queue delays both round trips. A slow process, or an outage that has ended, delays one.
+            let delay = 2 * (connected_at - sent_at).min(now - connected_at);
+            state.monitor.handle_path_delay(node, sent_at, delay);
+        });
+    }
     driver.update(|state, now| match result {
         Err(error) if is_local_error(&error) => state.close_unused(now, 0),
         result => (state.monitor).handle_ping_result(now, node, sent_at, result.ok()),

@@ -6,11 +6,12 @@ use bytes::Bytes;
 use cep_core::monitor::ACKNOWLEDGEMENT_TIMEOUT;
 use cep_layout::NodeId;
 use cep_messages::pull::{
-    BlockHeader, BlockOutcome, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_LEAF_COUNT, ToSource,
+    BlockHeader, BlockOutcome, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_LEAF_COUNT, ProbeReply,
+    ToSource,
 };
 use cep_proof::Anchors;
 use cep_transport::credentials::{Authority, DEFAULT_VALIDITY};
-use cep_transport::{Connection, Endpoint, Role};
+use cep_transport::{Connection, Endpoint, Role, answer_ping};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
@@ -279,6 +280,32 @@ async fn eviction_fails_the_pulls_of_its_connection() {
     connection.writer.send(&FromSource::Evicted).await.unwrap();
     let event = reader.events.recv().await;
     assert!(matches!(event, Some(Event::Failed { is_evicted: true })));
+}
+
+#[tokio::test]
+async fn late_reply_of_a_slow_process_is_no_delay_of_the_path() {
+    let fixture = Fixture::new().await;
+    let address = fixture.listener.local_addr().unwrap();
+    let started_at = std::time::Instant::now();
+    (fixture.pool).update_monitor(|monitor, now| monitor.request_ping(now, NODE, address));
+    let (socket, _) = fixture.listener.accept().await.unwrap();
+    // The request follows the connection.
+    socket.peek(&mut [0]).await.unwrap();
+    let connect_duration = started_at.elapsed();
+    sleep(2 * connect_duration + Duration::from_millis(100)).await;
+    let create_reply = || ProbeReply {
+        node: Some(NODE),
+        absence_revision: None,
+    };
+    answer_ping(socket, create_reply).await.unwrap();
+
+    let (_, delay) = loop {
+        match (fixture.pool).update_monitor(|monitor, _| monitor.get_path_delay(NODE)) {
+            (Duration::ZERO, _) => sleep(Duration::from_millis(10)).await,
+            sample => break sample,
+        }
+    };
+    assert!(delay <= 2 * connect_duration, "delay={delay:?}");
 }
 
 #[tokio::test]

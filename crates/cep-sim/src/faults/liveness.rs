@@ -12,6 +12,7 @@ use cep_messages::liveness::{LivenessQuery, NODE_HEARTBEAT_INTERVAL, NodeHeartbe
 use cep_messages::pull::ProbeReply;
 use cep_messages::session::{FromScheduler, NO_SESSION, ToScheduler};
 
+use super::Overload;
 use super::host::find_host;
 use super::monitoring::find_node;
 use super::network::{ConnectionId, HostId, Message, ProcessId, Timer};
@@ -168,6 +169,13 @@ impl World {
             let now = self.network.now;
             if reply.is_some() {
                 self.record_answer(process, find_host(address));
+                // A ping has one round trip here, so the scenario tells whether a link has delayed it.
+                let delay = match self.options.overload {
+                    Some(Overload::HolderLink | Overload::WorkerLink) => now - sent_at,
+                    _ => Duration::ZERO,
+                };
+                let monitor = &mut self.get_receiver(process).monitor;
+                monitor.handle_path_delay(find_node(address), sent_at, delay);
             }
             self.get_receiver(process).monitor.handle_ping_result(
                 now,

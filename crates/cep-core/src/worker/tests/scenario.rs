@@ -478,6 +478,7 @@ impl Scenario {
                         absence_revision: has_absence.then_some(7),
                         node: Some(NodeId(source.into())),
                     };
+                    self.monitor.handle_path_delay(node, sent_at, now - sent_at);
                     self.monitor
                         .handle_ping_result(now, node, sent_at, Some(reply));
                 }
