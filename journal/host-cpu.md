@@ -53,6 +53,9 @@ changes the receiver's window, which is work for the leader.
 | `single` | 1.45, 1.56 s | No agent 1.28, 1.31 s | **Missed:** 16% slower (10%) |
 | `streams`, through pipes | 2.79 s; 3.54 | Local copies 1.27 | **Missed** |
 
+On 8 cores of a busy machine, `null-streams` with a file of 2 GiB takes 1.26 and 1.37 CPU s/GB, which **misses** the target of 1; local reads take 0.33. `same-streams` needs
+0.85 GB of memory, and 12.1 GB without an agent (target: a quarter).
+
 `bench/python/shared_agent.py`: 1.000 copies for 64 Zarr readers, and 1.003 for 32 staggered calls of `read_dataset` (target: 1.1).
 
 ## Return to a restarted agent
