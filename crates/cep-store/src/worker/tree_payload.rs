@@ -134,7 +134,11 @@ impl TreePayload {
         name: &Path,
         operation: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let file = self.open_file(name, OFlags::RDONLY)?;
+        // The first read after a write would change the inode again. Only its owner may prevent that.
+        let file = match self.open_file(name, OFlags::RDONLY | OFlags::NOATIME) {
+            Err(Errno::PERM) => self.open_file(name, OFlags::RDONLY),
+            result => result,
+        }?;
         operation(&file).and(self.close_file(name, file))
     }
 
