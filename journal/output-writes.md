@@ -76,3 +76,25 @@ threads that receive and write a task's blocks took 1.04, so the rest is the age
 
 Untried: early writeback costs a tenth more when many processes write, and could be left out then. A download also creates 9 files in its
 state directory and syncs 7 times, however small it is.
+
+## Outputs that bypass the page cache
+
+On 100 virtual hosts with 128 tasks each, the first touch of the outputs' pages was a fifth of all samples. Those machines return free memory to their hypervisor.
+`experiments/output-writes/modes.c` has 64 processes on 2 cores write 24 MiB each to ext4, with `fdatasync` after every 2 MiB, and then read it. One run each, on a loaded machine whose
+free memory stays resident, so without that cost. GB/s and CPU seconds per GB:
+
+| Mode | Writes of 1 MiB | Then a read | Unaligned writes of 110 kB | Then a read |
+|---|---|---|---|---|
+| `pwrite` | 1.49, 0.42 | 12.0, 0.15 | 1.38, 0.46 | 9.2, 0.17 |
+| One sync, at the end | 1.58, 0.35 | 11.4, 0.15 | 1.39, 0.46 | 9.4, 0.17 |
+| Early writeback | 1.49, 0.44 | 11.6, 0.16 | 0.34, 0.60 | 10.3, 0.17 |
+| `POSIX_FADV_DONTNEED` after each sync | 1.59, 0.44 | 2.5, 0.18 | 1.31, 0.53 | 2.4, 0.19 |
+| `RWF_DONTCACHE` | 0.45, 0.43 | 2.2, 0.20 | 0.84, 0.55 | 1.5, 0.33 |
+| `O_DIRECT`, with the shared pages at both ends buffered | 0.96, 0.34 | 2.4, 0.19 | 0.49, 0.59 | 1.5, 0.54 |
+
+Large aligned writes gain a tenth, and rarer syncs a sixth at most. `O_DIRECT` saves little between frequent syncs, and loses with the unaligned blocks of a packed stride. Of the three ways to reuse memory,
+only the advice keeps the rate, so `cep get --uncached` uses that. On the 100 hosts, plain writes cost 8.5 CPU seconds on new pages and 1.65 on used ones. With the option, the median host took 29.3 s in place of 33 s;
+that is one run each, and the second had warm node caches.
+
+**It is off by default.** A program that then reads its output waits for the disk, here four to five times as long, and touches the same number of new pages itself. The cost would only leave the measured interval.
+Late children of a relay and a final check without a monitor also read from the disk. It gains if the output is not read soon, or exceeds the memory.

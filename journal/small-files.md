@@ -27,6 +27,8 @@ changes to the worker's threads and buffers.
 
 On a busy Xeon, without link-time optimization of the new build, the ratios were 0.69 and 0.68.
 
+Both ends [have since met the target](pull-cost.md#results).
+
 ## What stands in the way
 
 Two thirds of the worker's time are in the kernel. The final check was 30% of it before the last change: it opens, reads and closes each file, and examines it
