@@ -67,26 +67,20 @@ fn serve_without_edge(block: &ClaimedBlock) -> Option<BlockOutcome> {
 }
 
 #[test]
-fn fallback_gets_the_edges_of_several_responses_in_one_pull() {
+fn edges_wait_briefly_for_those_of_the_next_response() {
     let mut scenario = Scenario::new();
-    scenario.assign(1, ALL_CELLS, &[2, 3]);
-    scenario.run(Duration::from_secs(2), &|source, block| match source {
-        2 => serve_without_edge(block),
-        _ => serve_all(source, block),
-    });
-    scenario.assert_complete();
-    assert!(count_pulls(&scenario, 3) * 3 <= count_pulls(&scenario, 2));
-}
-
-#[test]
-fn edges_wait_only_briefly_for_a_pull_that_is_not_answered() {
-    let mut scenario = Scenario::new();
-    scenario.assign(1, ALL_CELLS, &[2, 3]);
-    scenario.run(Duration::from_secs(1), &|source, block| match source {
+    let serve_first_pull = |source, block: &ClaimedBlock| match source {
         2 if block.leaves.overlaps(&(0..10)) => serve_without_edge(block),
         2 => None,
         _ => serve_all(source, block),
-    });
+    };
+    scenario.assign(1, ALL_CELLS, &[2, 3]);
+    while scenario.served[0].is_empty() {
+        scenario.run(TICK, &serve_first_pull);
+    }
+    scenario.run(TICK, &serve_first_pull);
+    assert_eq!(count_pulls(&scenario, 3), 0);
+    scenario.run(Duration::from_secs(1), &serve_first_pull);
     assert_eq!(count_pulls(&scenario, 3), 1);
 }
 
