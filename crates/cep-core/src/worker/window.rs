@@ -111,12 +111,11 @@ impl PullLimits {
         let share = QUEUE_TARGET.div_duration_f64(QUEUE_TARGET + get_queue_extension(bytes_per_s));
         let mut pull_bytes =
             min_pull_bytes.max((recent_bytes as f64 * share) as u64 / PULLS_PER_WINDOW);
-        if !is_slow {
-            let sustained_bytes = bytes_per_s as f64 * SUSTAINED_PULL_DURATION.as_secs_f64();
-            pull_bytes = (sustained_bytes as u64).clamp(pull_bytes, 2 * pull_bytes);
-        }
         if timer_delay > BUSY_TIMER_DELAY && !is_slow {
             pull_bytes *= 2;
+        } else if !is_slow {
+            let sustained_bytes = bytes_per_s as f64 * SUSTAINED_PULL_DURATION.as_secs_f64();
+            pull_bytes = (sustained_bytes as u64).clamp(pull_bytes, 2 * pull_bytes);
         }
         let starved_pull_bytes = match timer_delay >= STARVED_TIMER_DELAY {
             true => bytes_per_s.clamp(1, MAX_STARVED_PULL_BYTES),
@@ -290,7 +289,7 @@ mod tests {
         };
         assert_eq!(get_sizes(0, 1_000), [8, 8, 32]);
         assert_eq!(get_sizes(0, 64 << 10), [8, 64, 128]);
-        assert_eq!(get_sizes(0, 4_000_000), [64, 256, 512]);
+        assert_eq!(get_sizes(0, 4_000_000), [32, 256, 512]);
         assert_eq!(get_sizes(10 << 20, 16_000_000)[1], 1024);
     }
 
