@@ -74,7 +74,17 @@ An idle 32-core EPYC, alternately with commit d4e35c2. CPU seconds per GB; media
 | 8 workers that relay | 3.12 | 2.32 | 0.74 | 0.6 |
 | 50,000 files to tmpfs: worker; node | 12.54; 6.46 | 7.40; 3.62 | 0.59; 0.56 | 0.6 |
 
-SMALL_RESULT
+Scale `small`, seed 7401, two alternating runs each and one of `control`. These include the planner's changes since d4e35c2.
+
+| Workload | CPU seconds per GB of the machine: d4e35c2; now; `control` | Above `control`, of the old (target 0.5) | Makespan over the bound: d4e35c2; now |
+|---|---|---|---|
+| `mixed` | 42.8, 42.8; 33.9, 35.1; 13.8 | 0.71 | 1.219, 1.232; **1.252, 1.281** |
+| `basins` | 64.6, 64.1; 51.1, 50.9; 12.0 | 0.75 | 1.263, 1.261; **1.372, 1.372** |
+
+**Both makespans grew by more than the permitted 0.03.** The link model shows little of that: `basins` takes 15.71 s before the three rules above, 15.85 s with them, and 16.03 s with the planner's later changes too.
+It has no late timers, however, which double the pulls of a real worker on a busy machine. In these runs that doubling still multiplied with the rule of the sustained rate, so a busy worker
+always had 64 KiB. The two now exclude each other; whether that was the cause is not measured. 48 of the workers on 8 cores did not reproduce the loss, in one run each: 1.193 before, 1.218 with the three rules, and 1.192 with the planner's changes too.
+Their CPU time fell from 33.3 to 27.4 and 27.8 s/GB, and the holders' from 8.9 to 7.3.
 
 **`hotspot` at `fast`** had the ratios 1.81 and 1.78, at 9.6 and 9.3 CPU seconds per GB of the machine; `control` has 7.8. The link model, which has no CPU, gives 1.07. The cores were busy for only 78% of the time, so the cause is probably delay and
 not throughput: every wait for a core stalls a chain of relays, and a link at its limit cannot catch up. Without huge pages for the outputs on tmpfs, whose allocation waits for all cores, the ratios were 1.76 and 1.65.
