@@ -128,6 +128,23 @@ impl BatchCopies {
         self.absences.remove(&node);
     }
 
+    /// Restricts the batch and its reports to `segments`, and returns whether it had any other.
+    /// `batch.byte_count` becomes an upper bound.
+    pub fn retain_segments(&mut self, segments: &RangeSet) -> bool {
+        let retained = self.batch.segments.intersect(segments);
+        if retained == self.batch.segments {
+            return false;
+        }
+        let keys = get_group_keys(&retained);
+        for copy in &mut self.copies {
+            copy.intact_keys = copy.intact_keys.intersect(&keys);
+            copy.damaged_keys = copy.damaged_keys.intersect(&keys);
+            copy.untested_keys = copy.untested_keys.intersect(&keys);
+        }
+        self.batch.segments = retained;
+        true
+    }
+
     /// Returns the eligible nodes that have reported intact keys, each with their segments.
     pub fn list_reported_segments(&self, nodes: &NodeEntries) -> Vec<(NodeId, RangeSet)> {
         let copies = self.iter_counted(nodes).map(|(copy, ..)| copy);

@@ -4,7 +4,8 @@
 //! the last report, and after a recheck of its copies, whose disks may have failed during the job.
 //! A node that starts to drain later has the counted copies in its own drain.
 //!
-//! The placement can grow during a job. The job starts over if that may change its outcome.
+//! The placement can grow during a job. The job starts over if that may change its outcome. A removal can
+//! release segments during a job, so findings count only for those that the catalog still lists afterwards.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -166,7 +167,8 @@ impl<'a> Job<'a> {
                 outcome.error = outcome.error.or(error);
             }
             let lacks_bytes = !outcome.unavailable.is_empty() || !outcome.untested.is_empty();
-            if drained_node.is_some() || lacks_bytes {
+            let has_findings = outcome.error.is_some() || !outcome.damage.is_empty();
+            if drained_node.is_some() || has_findings {
                 let known = collect_placement(&batches);
                 let current = self.collect_batches(versions, used_by).await?;
                 let is_outdated = collect_placement(&current).iter().any(|(key, segments)| {
@@ -177,6 +179,9 @@ impl<'a> Job<'a> {
                 });
                 if is_outdated {
                     batches = current;
+                    continue;
+                }
+                if has_findings && remove_released_segments(&mut batches, &current) {
                     continue;
                 }
             }
@@ -569,6 +574,22 @@ impl<'a> Job<'a> {
             failure: None,
         }))
     }
+}
+
+/// Removes the segments that `current` lacks from `batches`, and returns whether there were any.
+fn remove_released_segments(batches: &mut [Batch], current: &[Batch]) -> bool {
+    let runs = current.iter().flat_map(|batch| {
+        let runs = batch.copies.batch.segments.iter();
+        runs.map(|run| (batch.version.id, run))
+    });
+    let layers = runs.into_group_map().into_iter();
+    let used = BTreeMap::from_iter(layers.map(|(id, runs)| (id, RangeSet::from_iter(runs))));
+    let (no_segments, mut is_changed) = (RangeSet::new(), false);
+    for batch in batches {
+        let segments = used.get(&batch.version.id).unwrap_or(&no_segments);
+        is_changed |= batch.copies.retain_segments(segments);
+    }
+    is_changed
 }
 
 /// Returns the segments that `batches` place on each node.

@@ -372,3 +372,28 @@ async fn agent_forgets_a_removed_child_whose_parent_remains() {
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
 }
+
+#[test]
+fn drain_ignores_segments_that_a_removal_releases_while_it_runs() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 2 --upload-limit 300kB");
+    let files = [("a", 1), ("d/1", 2), ("d/2", 3), ("d/3", 4), ("d/4", 5)];
+    seal_files(&cluster, "v1", 0, &files, "");
+    seal_files(
+        &cluster,
+        "v2",
+        1,
+        &[("b", 6)],
+        "--parent ocean@v1 --remove d",
+    );
+    let mut drain = cluster.cep("drain node-0 --json").spawn();
+    drain.wait_for_json(|line| line["total_bytes"] == 5 * FILE_BYTES);
+
+    cluster
+        .cep("rm ocean@v1 --delete-pinned-copies")
+        .expect_success();
+
+    let outcome = drain.wait().expect_status(0);
+    assert!(!outcome.stdout.contains("d/4"), "{}", outcome.stdout);
+    cluster.kill("node-0");
+    assert_files(&cluster, "v2", &[("a", 1), ("b", 6)]);
+}
