@@ -68,5 +68,5 @@ false temporary reports on a version without a parent, 6 s after the tasks' agen
 - The leader concatenates the chain's manifest again after each seal, on its own thread: a second copy without names. Tables in pieces would avoid both.
 - After a restore that reuses segment IDs, a node's cache can keep the former record of a segment until its eviction. Its blocks then fail their proofs, and readers use the holder.
   The agent's cache compares roots.
-- The status has a row for each layer, so the row of a child omits what it inherits, and the maps of a chain show no waiting requests.
+- The status has a row for each layer, so the map and the lost ranges of a child omit what it inherits, and the maps of a chain show no waiting requests.
 - A file that is published again unchanged is a new segment. Sharing it would make its old path the only one, which its owner may delete.

@@ -310,9 +310,9 @@ pub struct VersionStatus {
     pub id: VersionId,
     /// `NAME@VERSION`.
     pub name: String,
-    /// The bytes that it has published itself, and that any version uses. The figures below count only those.
+    /// The bytes that it has published itself, and that any version uses. `map` and `lost_ranges` cover only those.
     pub byte_count: u64,
-    /// Its further bytes, which count under the ancestors that have published them.
+    /// Its further bytes, which its ancestors have published. `availability` and `below_target_bytes` include them.
     pub inherited_bytes: u64,
     pub active_request_count: u64,
     pub availability: Option<Availability>,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use cep_layout::{Cell, CellId, Manifest, RangeSet, SegmentId};
 use cep_messages::admin::{
@@ -19,6 +20,26 @@ pub(crate) struct VersionCopies<'a> {
     runs: Vec<(Range<CellId>, Copies)>,
 }
 
+/// A [`VersionCopies`] without the reference to its manifest.
+pub(super) struct CopyRuns(Vec<(Range<CellId>, Copies)>);
+
+impl CopyRuns {
+    /// Returns the copies of the non-empty range `segments` of `manifest`.
+    pub fn select_segments<'a>(
+        &self,
+        manifest: &'a Manifest,
+        segments: Range<SegmentId>,
+    ) -> VersionCopies<'a> {
+        let start = manifest.get_segment_cells(segments.start).start;
+        let end = manifest.get_segment_cells(segments.end - 1).end;
+        let runs = self.0[self.0.partition_point(|(cells, _)| cells.end <= start)..].iter();
+        let runs = (runs.take_while(|(cells, _)| cells.start < end))
+            .map(|(cells, copies)| (cells.start.max(start)..cells.end.min(end), copies.clone()))
+            .collect();
+        VersionCopies { manifest, runs }
+    }
+}
+
 /// Bytes in `cells` whose number of durable copies is from `min_count` to `max_count`.
 pub(crate) struct CopyLevel {
     pub cells: Range<CellId>,
@@ -28,10 +49,11 @@ pub(crate) struct CopyLevel {
     partial_bytes: Option<u64>,
 }
 
+#[derive(Clone)]
 enum Copies {
     Uniform(CopyCounts),
     /// The run is one segment, whose bytes differ within cells.
-    Partial(SegmentId, Box<SegmentCopies>),
+    Partial(SegmentId, Arc<SegmentCopies>),
 }
 
 /// The copies of every byte of a run.
@@ -93,7 +115,7 @@ impl<'a> VersionCopies<'a> {
             match partial_segments.get(&segment) {
                 None => push_run(&mut runs, start..end, Copies::Uniform(counts)),
                 Some(holders) if runs.last().is_none_or(|(cells, _)| cells.end <= start) => {
-                    let copies = Box::new(SegmentCopies::new(manifest, segment, holders));
+                    let copies = Arc::new(SegmentCopies::new(manifest, segment, holders));
                     runs.push((
                         manifest.get_segment_cells(segment),
                         Copies::Partial(segment, copies),
@@ -103,6 +125,10 @@ impl<'a> VersionCopies<'a> {
             }
         }
         Self { manifest, runs }
+    }
+
+    pub(super) fn into_runs(self) -> CopyRuns {
+        CopyRuns(self.runs)
     }
 
     /// Concatenates `parts`, of each of which only the given cells count. Those are whole segments.

@@ -13,26 +13,40 @@ use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::repair::MAX_COPY_COUNT;
 
 use super::announcements::{Announcements, combine_announcements, iter_unannounced};
+use super::children::{ChainChildren, ChainCount, SharedChildTotals};
+use super::copies::CopyRuns;
 use crate::catalog::SealedVersion;
 use crate::leader::Observation;
 
-/// The copies of one version.
-pub(super) struct CopySummary {
+/// The bytes of a layer or a child, by their number of copies.
+#[derive(Clone, Copy)]
+pub(super) struct CopyTotals {
     pub has_unannounced_holder: bool,
     pub availability: Availability,
     /// Each index has the bytes with at most that many copies.
     pub scarce_bytes: [u64; MAX_COPY_COUNT as usize],
+}
+
+/// The copies of one layer.
+pub(super) struct CopySummary {
+    pub totals: CopyTotals,
+    /// Only the layers of a chain with children have them.
+    pub runs: Option<CopyRuns>,
     /// Without the waiting requests.
     pub map: Vec<MapSlice>,
     pub lost_ranges: Vec<FileRange>,
 }
 
-pub(super) type SharedSummary = Arc<OnceLock<CopySummary>>;
+type SharedSummary = Arc<OnceLock<CopySummary>>;
+/// The summary of a layer and, if it belongs to a sealed child, the totals of its chain.
+pub(super) type VersionCounts = (SharedSummary, Option<SharedChildTotals>);
 
+#[derive(Clone)]
 struct Entry {
     placement: Weak<Placement>,
     unused_count: u64,
     has_map: bool,
+    has_runs: bool,
     summary: SharedSummary,
 }
 
@@ -41,22 +55,27 @@ struct Entry {
 pub struct CopyCache {
     announcements: Announcements,
     entries: BTreeMap<VersionId, Entry>,
+    chains: BTreeMap<VersionId, ChainCount>,
 }
 
 /// The counts that a status needs and the cache lacks.
 pub struct CountingJob {
     announcements: Announcements,
-    /// Each version, and whether it needs a map.
-    versions: Vec<(SealedVersion, bool, SharedSummary)>,
+    versions: Vec<(SealedVersion, Entry)>,
+    chains: Vec<ChainCount>,
 }
 
 impl CopyCache {
-    /// Returns the summary of each of `versions` under `observation`, and the job that sets the missing ones.
+    /// Returns the summary of each of `versions` under `observation`, the totals of each child in
+    /// `chains`, and the job that sets the missing ones.
     pub(super) fn update(
         &mut self,
         versions: &[SealedVersion],
+        chains: BTreeMap<VersionId, ChainChildren>,
         observation: &Observation,
-    ) -> (Vec<SharedSummary>, CountingJob) {
+    ) -> (Vec<VersionCounts>, CountingJob) {
+        let chain_layers = chains.values().flat_map(|it| it.chain.members.iter());
+        let chain_layers = BTreeSet::from_iter(chain_layers.map(|it| it.info.get_catalog_id()));
         let announcements = observation.list_announcements();
         let changed = list_changed_versions(&self.announcements, &announcements);
         let mut previous = std::mem::take(&mut self.entries);
@@ -65,45 +84,90 @@ impl CopyCache {
             let (id, placement) = (sealed.info.id, Arc::downgrade(&sealed.placement));
             let unused_count = sealed.unused_segments.count();
             let has_map = observation.demand.contains_key(&id);
+            let has_runs = chain_layers.contains(&id);
             let entry = previous.remove(&id).filter(|entry| {
                 entry.placement.ptr_eq(&placement)
                     && entry.unused_count == unused_count
                     && entry.has_map >= has_map
+                    && entry.has_runs >= has_runs
                     && !changed.contains(&id)
             });
             let entry = entry.unwrap_or_else(|| Entry {
                 placement,
                 unused_count,
                 has_map,
+                has_runs,
                 summary: Arc::default(),
             });
             if entry.summary.get().is_none() {
-                missing.push((sealed.clone(), entry.has_map, entry.summary.clone()));
+                missing.push((sealed.clone(), entry.clone()));
             }
             summaries.push(entry.summary.clone());
             self.entries.insert(id, entry);
         }
         self.announcements.clone_from(&announcements);
+        let mut child_totals = self.update_chains(chains);
+        let uncounted = self.chains.values().filter(|it| it.totals.get().is_none());
         let job = CountingJob {
             announcements,
             versions: missing,
+            chains: uncounted.cloned().collect(),
         };
-        (summaries, job)
+        let totals = versions.iter().map(|it| child_totals.remove(&it.info.id));
+        (summaries.into_iter().zip(totals).collect(), job)
+    }
+
+    /// Keeps the counts of those `chains` whose children and layer summaries are unchanged. Returns
+    /// the totals of the chain of each child.
+    fn update_chains(
+        &mut self,
+        chains: BTreeMap<VersionId, ChainChildren>,
+    ) -> BTreeMap<VersionId, SharedChildTotals> {
+        let (previous, mut child_totals) = (std::mem::take(&mut self.chains), BTreeMap::new());
+        for (root, versions) in chains {
+            let layers = (0..versions.chain.members.len()).filter_map(|index| {
+                let entry = self.entries.get(&versions.chain.get_layer_id(index))?;
+                Some((index, Arc::downgrade(&entry.summary)))
+            });
+            let mut count = ChainCount {
+                layers: layers.collect(),
+                versions,
+                totals: Arc::default(),
+            };
+            if let Some(previous) = previous.get(&root).filter(|it| it.has_same_inputs(&count)) {
+                count.totals = previous.totals.clone();
+            }
+            for &index in &count.versions.children {
+                let child = count.versions.chain.get_layer_id(index);
+                child_totals.insert(child, count.totals.clone());
+            }
+            self.chains.insert(root, count);
+        }
+        child_totals
     }
 }
 
 impl CountingJob {
     /// Returns whether the cache had all counts.
     pub fn is_empty(&self) -> bool {
-        self.versions.is_empty()
+        self.versions.is_empty() && self.chains.is_empty()
     }
 
     /// Counts the smallest versions first, and skips those for which nothing waits any longer.
     pub fn run(mut self) {
         (self.versions).sort_by_key(|(sealed, ..)| sealed.manifest.segment_count());
-        for (sealed, has_map, summary) in self.versions {
-            if Arc::strong_count(&summary) > 1 {
-                summary.get_or_init(|| summarize_copies(&sealed, has_map, &self.announcements));
+        for (sealed, entry) in self.versions {
+            if Arc::strong_count(&entry.summary) > 1 {
+                let summarize = || summarize_copies(&sealed, &entry, &self.announcements);
+                entry.summary.get_or_init(summarize);
+            }
+        }
+        for count in self.chains {
+            if Arc::strong_count(&count.totals) > 1
+                && count.totals.get().is_none()
+                && let Some(totals) = count.sum_children()
+            {
+                count.totals.get_or_init(|| totals);
             }
         }
     }
@@ -111,20 +175,23 @@ impl CountingJob {
 
 fn summarize_copies(
     sealed: &SealedVersion,
-    has_map: bool,
+    entry: &Entry,
     announcements: &Announcements,
 ) -> CopySummary {
     let copies = combine_announcements(sealed, announcements);
-    let (availability, map) = copies.count_copies(has_map.then_some(&[]));
+    let (availability, map) = copies.count_copies(entry.has_map.then_some(&[]));
     CopySummary {
-        has_unannounced_holder: iter_unannounced(sealed, announcements).next().is_some(),
-        availability,
-        scarce_bytes: copies.count_scarce_bytes(),
+        totals: CopyTotals {
+            has_unannounced_holder: iter_unannounced(sealed, announcements).next().is_some(),
+            availability,
+            scarce_bytes: copies.count_scarce_bytes(),
+        },
         map,
         lost_ranges: match availability.unavailable_bytes {
             0 => Vec::new(),
             _ => copies.list_lost_ranges(),
         },
+        runs: entry.has_runs.then(|| copies.into_runs()),
     }
 }
 

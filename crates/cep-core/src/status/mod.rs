@@ -5,6 +5,7 @@
 //! [`CountingJob`], and [`OverviewDraft::complete`].
 
 mod announcements;
+mod children;
 mod copies;
 mod copy_cache;
 mod requests;
@@ -14,7 +15,7 @@ mod shared_files;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cep_layout::{CellId, RangeSet, RequestId, VersionId};
@@ -31,7 +32,8 @@ use crate::state::ClusterState;
 pub use announcements::Announcements;
 pub(crate) use announcements::combine_announcements;
 use announcements::iter_unannounced;
-use copy_cache::SharedSummary;
+use children::{ChainChildren, list_chains};
+use copy_cache::VersionCounts;
 pub use copy_cache::{CopyCache, CountingJob, list_changed_versions};
 pub use requests::OriginTable;
 
@@ -42,10 +44,11 @@ pub struct OverviewDraft {
     sealed_versions: Vec<SealedVersion>,
     /// Those that the planner knows only as parts of a chain.
     chain_layers: BTreeSet<VersionId>,
+    chains: BTreeMap<VersionId, ChainChildren>,
     /// The ID and the requested bytes of every active request.
     active_requests: Vec<(RequestId, u64)>,
     /// The leader's knowledge, and the copies of each of `sealed_versions`.
-    observation: Option<(Observation, Vec<SharedSummary>)>,
+    observation: Option<(Observation, Vec<VersionCounts>)>,
 }
 
 impl OverviewDraft {
@@ -111,6 +114,7 @@ impl OverviewDraft {
                 .map(|layer| layer.info.id))
             .filter(|&id| state.catalog.find_chain(id).is_some())
             .collect(),
+            chains: list_chains(&state.catalog),
             sealed_versions,
             active_requests,
             observation: None,
@@ -145,7 +149,8 @@ impl OverviewDraft {
         observation: Observation,
         cache: &mut CopyCache,
     ) -> CountingJob {
-        let (summaries, job) = cache.update(&self.sealed_versions, &observation);
+        let chains = std::mem::take(&mut self.chains);
+        let (summaries, job) = cache.update(&self.sealed_versions, chains, &observation);
         self.observation = Some((observation, summaries));
         job
     }
@@ -181,15 +186,18 @@ impl OverviewDraft {
             request.progress = observation.progress.get(&request.id).cloned();
             request.location = find_location(Subject::Request(request.id));
         }
-        for (version, summary) in overview.versions.iter_mut().zip(&summaries) {
-            let summary = summary.get();
-            let Some(summary) = summary.filter(|it| !(is_new_leader && it.has_unannounced_holder))
-            else {
+        for (version, (summary, child_totals)) in overview.versions.iter_mut().zip(&summaries) {
+            let totals = match child_totals {
+                Some(totals) => totals.get().map(|totals| totals[&version.id]),
+                None => summary.get().map(|summary| summary.totals),
+            };
+            let totals = totals.filter(|it| !(is_new_leader && it.has_unannounced_holder));
+            let Some((summary, totals)) = summary.get().zip(totals) else {
                 continue;
             };
-            version.availability = Some(summary.availability);
+            version.availability = Some(totals.availability);
             version.below_target_bytes =
-                (version.target_copy_count).map(|count| summary.scarce_bytes[count as usize - 1]);
+                (version.target_copy_count).map(|count| totals.scarce_bytes[count as usize - 1]);
             version.lost_ranges.clone_from(&summary.lost_ranges);
             if let Some(demand) = observation.demand.get(&version.id) {
                 version.map.clone_from(&summary.map);

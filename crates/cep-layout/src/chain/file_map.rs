@@ -3,7 +3,7 @@
 //! The map is a list of runs in immutable pages. A child shares each page that it does not change, so its
 //! memory follows its difference from the parent.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,6 +20,17 @@ struct Run {
     offset: u32,
     first_chain_file: FileId,
     file_count: u32,
+}
+
+impl Run {
+    fn get_chain_files(&self) -> Range<FileId> {
+        self.first_chain_file..self.first_chain_file + self.file_count
+    }
+}
+
+/// Adds element by element. A prefix sum over a whole chain may wrap.
+pub(super) fn add_sums<const N: usize>(left: [u64; N], right: [u64; N]) -> [u64; N] {
+    std::array::from_fn(|index| left[index].wrapping_add(right[index]))
 }
 
 #[derive(Clone, Debug, Default)]
@@ -66,12 +77,49 @@ impl FileMap {
 
     /// Returns the files of the chain that any of `maps` has. It reads each shared page once.
     pub fn collect_chain_files<'a>(maps: impl Iterator<Item = &'a Self>) -> RangeSet {
+        let runs = Self::iter_distinct_runs(maps).map(Run::get_chain_files);
+        runs.map(|files| files.start.into()..files.end.into())
+            .collect()
+    }
+
+    /// Returns for each of `maps` the sums of `measure_files` over its files. That gets disjoint
+    /// ranges of the chain's files, and each shared page is summed once.
+    pub fn sum_files<const N: usize>(
+        maps: &[&Self],
+        mut measure_files: impl FnMut(Range<FileId>) -> [u64; N],
+    ) -> Vec<[u64; N]> {
+        let runs = Self::iter_distinct_runs(maps.iter().copied()).map(Run::get_chain_files);
+        let mut bounds = Vec::from_iter(runs.flat_map(|files| [files.start, files.end]));
+        bounds.sort_unstable();
+        bounds.dedup();
+        let mut prefix_sums = vec![[0; N]];
+        for (index, pair) in bounds.windows(2).enumerate() {
+            let sums = measure_files(pair[0]..pair[1]);
+            prefix_sums.push(add_sums(prefix_sums[index], sums));
+        }
+        let sum_run = |run: &Run| {
+            let Range { start, end } = run.get_chain_files();
+            let [start, end] =
+                [start, end].map(|file| prefix_sums[bounds.partition_point(|&it| it < file)]);
+            std::array::from_fn(|index| end[index].wrapping_sub(start[index]))
+        };
+        let mut page_sums = HashMap::new();
+        let mut sum_page = |(_, runs): &(FileId, Arc<[Run]>)| {
+            let sum_runs = || runs.iter().map(sum_run).fold([0; N], add_sums);
+            *page_sums.entry(runs.as_ptr()).or_insert_with(sum_runs)
+        };
+        let sum_map = |map: &&Self| map.pages.iter().map(&mut sum_page).fold([0; N], add_sums);
+        maps.iter().map(sum_map).collect()
+    }
+
+    /// Iterates over the runs of `maps`, and only once over those of a shared page.
+    fn iter_distinct_runs<'a>(
+        maps: impl Iterator<Item = &'a Self>,
+    ) -> impl Iterator<Item = &'a Run> {
         let mut visited = HashSet::new();
         let pages = maps.flat_map(|map| &map.pages).map(|(_, runs)| runs);
-        let distinct = pages.filter(|runs| visited.insert(runs.as_ptr()));
-        let runs = distinct.flat_map(|runs| runs.iter());
-        runs.map(|run| run.first_chain_file.into()..(run.first_chain_file + run.file_count).into())
-            .collect()
+        let distinct = pages.filter(move |runs| visited.insert(runs.as_ptr()));
+        distinct.flat_map(|runs| runs.iter())
     }
 
     /// Returns the indexes of the last page and run that start at or before `file`.
@@ -178,6 +226,10 @@ mod tests {
         let actual = (0..last.file_count()).map(|file| last.get_chain_file(file));
         assert_eq!(Vec::from_iter(actual), expected);
         assert_eq!(FileMap::collect_chain_files(maps.iter()), (0..4004).into());
+        let sum_ids = |files: Range<FileId>| [files.map(u64::from).sum()];
+        let sums = FileMap::sum_files(&Vec::from_iter(&maps), sum_ids);
+        let expected_sums = maps.iter().map(|map| sum_ids(0..map.file_count()));
+        assert_eq!(sums, Vec::from_iter(expected_sums));
         let pages = maps.iter().flat_map(|map| &map.pages);
         let pages = HashSet::<_>::from_iter(pages.map(|(_, runs)| (runs.as_ptr(), runs.len())));
         // Without sharing, the maps would have 2 million runs.

@@ -14,7 +14,7 @@ mod view;
 use std::ops::Range;
 use std::sync::Arc;
 
-use file_map::{FileMap, FileMapBuilder};
+use file_map::{FileMap, FileMapBuilder, add_sums};
 pub use view::ChainView;
 
 use crate::error::check_limit;
@@ -244,6 +244,27 @@ impl Chain {
         let files = FileMap::collect_chain_files(versions.map(|index| &*self.layers[index].files));
         let find_used = |layer: &Layer| layer.find_segments(&files);
         self.layers.iter().map(find_used).collect()
+    }
+
+    /// Returns for each of `versions` the sums of `measure_segments` over its segments. That gets
+    /// disjoint, non-empty ranges under the IDs of a layer, and also some that no version uses.
+    pub fn sum_segments<const N: usize>(
+        &self,
+        versions: &[LayerIndex],
+        mut measure_segments: impl FnMut(LayerIndex, Range<SegmentId>) -> [u64; N],
+    ) -> Vec<[u64; N]> {
+        let maps = Vec::from_iter(versions.iter().map(|&index| &*self.layers[index].files));
+        FileMap::sum_files(&maps, |Range { start, end }| {
+            let first = (self.layers).partition_point(|layer| layer.get_files().end <= start);
+            let files = RangeSet::from(start.into()..end.into());
+            (first..self.layers.len())
+                .take_while(|&index| self.layers[index].first_file < end)
+                .filter_map(|index| {
+                    let ids = self.layers[index].find_segments(&files).bounds()?;
+                    Some(measure_segments(index, ids.start as u32..ids.end as u32))
+                })
+                .fold([0; N], add_sums)
+        })
     }
 
     /// Like [`Self::find_used_segments`], for one `version` and one `layer`.

@@ -397,3 +397,34 @@ fn drain_ignores_segments_that_a_removal_releases_while_it_runs() {
     cluster.kill("node-0");
     assert_files(&cluster, "v2", &[("a", 1), ("b", 6)]);
 }
+
+#[test]
+fn status_of_a_child_counts_the_copies_of_its_inherited_bytes() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 2");
+    seal_files(&cluster, "v1", 0, &[("a", 1), ("c", 2), ("e", 3)], "");
+    seal_files(&cluster, "v2", 1, &[("c", 4)], "--parent ocean@v1");
+    let options = "--parent ocean@v1 --remove a --remove c --remove e";
+    seal_files(&cluster, "v3", 1, &[("b", 5)], options);
+    // Each version's number of files with one copy, and with none.
+    let wait_for_counts = |expected: &[(&str, [usize; 2])]| {
+        wait_until(&format!("the file counts {expected:?}"), || {
+            let status = cluster.get_status();
+            expected.iter().all(|(name, [single, unavailable])| {
+                let mut rows = status["versions"].as_array().into_iter().flatten();
+                rows.any(|row| {
+                    row["name"] == format!("ocean@{name}")
+                        && row["single_copy_bytes"] == single * FILE_BYTES
+                        && row["unavailable_bytes"] == unavailable * FILE_BYTES
+                })
+            })
+        });
+    };
+    wait_for_counts(&[("v1", [3, 0]), ("v2", [3, 0]), ("v3", [1, 0])]);
+
+    cluster.kill("node-0");
+    wait_for_counts(&[("v1", [0, 3]), ("v2", [1, 2]), ("v3", [1, 0])]);
+
+    cluster.cep("rm ocean@v1").expect_success();
+    seal_files(&cluster, "v4", 1, &[("a", 6)], "--parent ocean@v2");
+    wait_for_counts(&[("v2", [1, 2]), ("v3", [1, 0]), ("v4", [2, 1])]);
+}
