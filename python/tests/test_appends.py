@@ -1,5 +1,6 @@
 """Versions whose files are appended to in place."""
 
+import shutil
 import subprocess
 import sys
 import time
@@ -12,7 +13,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from local_cluster import LocalCluster, run_command
+from local_cluster import LocalCluster, run_command, start_cluster
 
 import cep
 
@@ -66,6 +67,18 @@ def test_appends_to_a_zarr_store_leave_earlier_versions_intact(
     assert_versions(cluster, name, "o.zarr", 3)
     with pytest.raises(cep.InvalidRequestError, match=r'no published Zarr array .* "tiem"'):
         seal_step(cluster, name, 3, tmp_path, append_dim="tiem")
+
+
+def test_copied_data_directory_serves_its_own_copies(tmp_path: Path) -> None:
+    path = tmp_path / ".zgroup"
+    path.write_text("{}")
+    with start_cluster(tmp_path / "old", node_count=1) as cluster:
+        seal_step(cluster, "run", 0, path)
+    shutil.copytree(tmp_path / "old", tmp_path / "new")
+    with start_cluster(tmp_path / "new", node_count=1) as cluster:
+        assert cluster.client.read("run@0/.zgroup") == b"{}"
+        shutil.rmtree(tmp_path / "old")
+        run_command("--config", cluster.config, "scrub", "run@0")
 
 
 def test_appends_to_netcdf_3_leave_earlier_versions_intact_until_their_removal(

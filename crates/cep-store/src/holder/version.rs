@@ -195,8 +195,9 @@ impl HeldVersion {
                 bound.source.path = self.get_binding_path(number, DATA_EXTENSION);
                 bound.source.packed_extent = Some(Arc::new(bound.extent.clone()));
             }
+            // The stored path may lead to the directory of which this one is a copy.
             if let Some(path) = self.locate_preserved_copy(&bound)
-                && !bound.source.path.exists()
+                && path.exists()
             {
                 bound.source.path = path;
             }
