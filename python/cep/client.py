@@ -212,7 +212,8 @@ class Client:
             removed_paths: The files and directories of `parent` that `version` leaves out.
             appendable: Whether `path` will be appended to after the seal. The node then copies the
                 metadata and partial chunks of Zarr, and NetCDF-3 headers.
-            append_dim: The only dimension along which Zarr arrays grow, so that fewer are copied.
+            append_dim: The only dimension along which Zarr arrays grow, so that fewer partial
+                chunks are copied. Arrays without it are copied whole.
         """
         if append_dim is not None and not appendable:
             raise ValueError("append_dim requires appendable=True")

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 import netCDF4
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
@@ -67,6 +68,25 @@ def test_appends_to_a_zarr_store_leave_earlier_versions_intact(
     assert_versions(cluster, name, "o.zarr", 3)
     with pytest.raises(cep.InvalidRequestError, match=r'no published Zarr array .* "tiem"'):
         seal_step(cluster, name, 3, tmp_path, append_dim="tiem")
+
+
+def test_rewritten_variable_without_the_dimension_stays_intact(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    name, path = f"run-{uuid.uuid4().hex}", tmp_path / "o.zarr"
+    dataset = create_steps(0, 1).assign(depth=(("y", "x"), np.ones((90, 110))))
+    codec = numcodecs.GZip()
+    encoding = {"compressors": [codec]} if ZARR_FORMATS[0] else {"compressor": codec}
+    dataset.to_zarr(path, encoding={"depth": encoding}, **ZARR_FORMATS[0])
+    seal_step(cluster, name, 0, tmp_path, append_dim="time")
+    # An append by xarray writes the chunk again, and gzip stores the time from offset 4.
+    with (path / "depth/0.0").open("r+b") as file:
+        file.seek(4)
+        file.write(b"\1\0\0\0")
+    actual = cep.read_dataset(f"cep://{name}@0/o.zarr", config=cluster.config)
+    xr.testing.assert_equal(actual, dataset)
+    with pytest.raises(cep.InvalidRequestError, match=r"depth.*gzip.*--append-dim"):
+        seal_step(cluster, name, 1, tmp_path)
 
 
 def test_copied_data_directory_serves_its_own_copies(tmp_path: Path) -> None:

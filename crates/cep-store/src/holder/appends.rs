@@ -27,8 +27,13 @@ pub struct Appends {
     pub dimension: Option<String>,
 }
 
-/// For each dimension of a Zarr array, the index of the partial chunks that an append may fill.
-type PartialIndexes = Vec<Option<u64>>;
+/// The chunks of a Zarr array that an append may rewrite.
+enum RewrittenChunks {
+    /// For each dimension, the index of the partial chunks that an append may fill.
+    Partial(Vec<Option<u64>>),
+    /// xarray writes an array that does not grow again, and a codec need not repeat its output.
+    All,
+}
 
 impl Appends {
     /// Sets `preserved_end` of each of `files`. Fails if an append could rewrite any byte of one.
@@ -44,10 +49,10 @@ impl Appends {
             let name = path.file_name().and_then(|name| name.to_str());
             file.preserved_end = if name.is_some_and(|name| ZARR_METADATA_NAMES.contains(&name)) {
                 u64::MAX
-            } else if let Some(is_partial) =
-                self.is_partial_chunk(path, &mut arrays, &mut has_dimension)?
+            } else if let Some(is_rewritten) =
+                self.is_rewritten_chunk(path, &mut arrays, &mut has_dimension)?
             {
-                if is_partial { u64::MAX } else { 0 }
+                if is_rewritten { u64::MAX } else { 0 }
             } else if file.source.offset == 0 {
                 find_header_end(path)?
             } else {
@@ -66,10 +71,10 @@ impl Appends {
     }
 
     /// Returns `None` unless `path` is a chunk of a Zarr array. `arrays` caches each directory's metadata.
-    fn is_partial_chunk(
+    fn is_rewritten_chunk(
         &self,
         path: &Path,
-        arrays: &mut HashMap<PathBuf, Option<PartialIndexes>>,
+        arrays: &mut HashMap<PathBuf, Option<RewrittenChunks>>,
         has_dimension: &mut bool,
     ) -> Result<Option<bool>, HolderError> {
         // The key is `1.2`, `1/2`, `c.1.2` or `c/1/2`. Its indexes are collected from the last to the first.
@@ -86,9 +91,13 @@ impl Appends {
                 let array = self.read_array(directory, has_dimension)?;
                 arrays.insert(directory.to_owned(), array);
             }
-            if let Some(partial_indexes) = &arrays[directory] {
-                let mut pairs = indexes.iter().zip(partial_indexes.iter().rev());
-                return Ok(Some(pairs.any(|(&index, &partial)| Some(index) == partial)));
+            match &arrays[directory] {
+                Some(RewrittenChunks::Partial(partial_indexes)) => {
+                    let mut pairs = indexes.iter().zip(partial_indexes.iter().rev());
+                    return Ok(Some(pairs.any(|(&index, &partial)| Some(index) == partial)));
+                }
+                Some(RewrittenChunks::All) => return Ok(Some(true)),
+                None => {}
             }
         }
         Ok(None)
@@ -99,7 +108,7 @@ impl Appends {
         &self,
         directory: &Path,
         has_dimension: &mut bool,
-    ) -> Result<Option<PartialIndexes>, HolderError> {
+    ) -> Result<Option<RewrittenChunks>, HolderError> {
         let (metadata, chunks_key, names) = match read_json(&directory.join("zarr.json"))? {
             Some(metadata) if metadata["node_type"] == "array" => {
                 let names = metadata["dimension_names"].clone();
@@ -124,14 +133,30 @@ impl Appends {
                 "cannot publish the Zarr array {directory:?} with --appendable: it has no regular chunk grid"
             )));
         };
+        let uses_gzip = |key| metadata[key].to_string().contains("gzip");
+        if self.dimension.is_none()
+            && names[0].is_string()
+            && (uses_gzip("codecs") || uses_gzip("compressor"))
+        {
+            return Err(HolderError::Invalid(format!(
+                "the Zarr array {directory:?} uses gzip, which stores the time of each write, so an \
+                 append changes its chunks unless it has the append dimension; name that with --append-dim"
+            )));
+        }
+        let mut is_growing = false;
         let dimensions = shape.into_iter().zip(chunks).enumerate();
         let indexes = dimensions.map(|(axis, (length, chunk_length))| {
             let names = self.dimension.as_deref().zip(names[axis].as_str());
             let may_grow = names.is_none_or(|(expected, actual)| expected == actual);
-            *has_dimension |= may_grow;
+            is_growing |= may_grow;
             (may_grow && length.checked_rem(chunk_length)? > 0).then(|| length / chunk_length)
         });
-        Ok(Some(indexes.collect()))
+        let indexes = indexes.collect();
+        *has_dimension |= is_growing;
+        Ok(Some(match is_growing {
+            true => RewrittenChunks::Partial(indexes),
+            false => RewrittenChunks::All,
+        }))
     }
 }
 

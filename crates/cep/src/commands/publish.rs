@@ -62,7 +62,8 @@ pub struct Arguments {
     /// partial chunks of Zarr, and NetCDF-3 headers
     #[arg(long, requires = "path")]
     appendable: bool,
-    /// The only dimension along which Zarr arrays grow, so that fewer chunks are copied
+    /// The only dimension along which Zarr arrays grow, so that fewer partial chunks are copied. Arrays
+    /// without it are copied whole
     #[arg(long = "append-dim", value_name = "NAME", requires = "appendable")]
     append_dimension: Option<String>,
 }
