@@ -13,7 +13,8 @@ The node makes the copy at the adoption, which the publisher awaits, and the sea
 stored format. A replica of a sealed version has no adoption, so the option refuses it.
 
 The append dimension is not in Zarr's metadata. Assuming the first would silently damage other layouts, and copying the partial chunks of all dimensions takes 7 of 16 chunks of
-a grid of 1000 by 1000 in chunks of 256. So all is the default, and `--append-dim` narrows it. A name that no array has is refused.
+a grid of 1000 by 1000 in chunks of 256. So all is the default, and `--append-dim` narrows it. A name that no array has is refused. An array without that dimension is
+copied whole; the [review](review-update.md) has the reason.
 
 The header of NetCDF-3 is not parsed. An append changes only its first 12 bytes, and 64 KiB cover the attributes of usual files too.
 
