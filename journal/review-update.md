@@ -19,7 +19,8 @@ array, and refusing Blosc would refuse the default of Zarr 2. One rewrite of 18 
   file; an agent. After a kill: `--overwrite` with either version, `--allow-partial`, a plain run, a range, the earlier version, a moved output, a copied output with its
   state, and an edit through a link. No byte of the user or of the earlier output changed.
 - **`latest`:** a killed update resumes its version after a later seal, and the next run takes the new one. Six ways to chunk a dataset of the engine `cep` keep two versions apart.
-- **A child** stays intact after the removal of three ancestors whose copies it inherits, a further append, and a restart.
+- **A child** stays intact after the removal of three ancestors whose copies it inherits, a further append, and a restart. It also does after automatic repair to two copies and back to one, the removal of its
+  parent, a drain, and the loss of the publishing node.
 - **Datasets:** 35 series of three files in NetCDF-4, and 33 in NetCDF-3, that differ in packing, units, calendars, fill values, types, byte order, chunks or filters, with two sets
   of decoding options. Each equals xarray's result in values and types, also after `save` and `load`, or is refused with the conflict.
 - **Saved readers:** 380 truncations and changed bits, trailing bytes and another digest give `InvalidRequestError` or the same dataset.
@@ -27,7 +28,7 @@ array, and refusing Blosc would refuse the default of Zarr 2. One rewrite of 18 
 ## Judgments and limits
 
 A plain `cep rm` may delete the copies of `--appendable`. They hold only bytes that their owner has declared will be overwritten, no drain or replication has vouched for
-them, and a confirmation in every step of a loop would teach users to pass `--delete-pinned-copies` always. The guarantees now say so. Automatic repair was not run with them.
+them, and a confirmation in every step of a loop would teach users to pass `--delete-pinned-copies` always. The guarantees now say so.
 
 These come from reading the code, and were not reproduced:
 
