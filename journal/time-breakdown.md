@@ -71,10 +71,7 @@ The launchers began 4 to 11 s late, so the faults came a few seconds into the jo
 Two were not at 70 s, among them the one without its agent, which also reported unavailable ranges 7 times. No checked output was wrong. The hosts received
 about 40 MB/s each for the whole run, and waited for 56% of the time, while the new leader's thread was 56 to 93% busy. So the job took about 1.8 times as long. Why is not traced.
 
-**The next questions for many machines.** Do hosts still wait, now that the planner adapts its effort? How much of their time is the first use of pages, which this
-machine does not show? Why does throughput stay low after an election?
-
-## What stands in the way
+### What stood in the way at be5a22e8
 
 1. **The planner's thread, even with 100 receivers.** It was at 75 to 99% throughout. A host's union is sparse, so searches probably spend their time to sample
    and compare selections: `find_partition` and `Extent::find_run` lead its profile. Hosts wait 20% of the time, and 56% after an election.
@@ -86,3 +83,48 @@ machine does not show? Why does throughput stay low after an election?
 3. **Small reads** share the host's saturated cores and the leader's queue. Their p99 of 15 s is not traced.
 
 Larger clusters were not run: with the planner saturated by 100 hosts, 700 would only show that again.
+
+## With a planner that adapts its effort (seed 4002, one run each)
+
+**The questions for many machines.** Do hosts still wait? How much of their time is the first use of pages, which one large machine does not show? Why does throughput stay low after an election?
+
+| | [Planner's effort](planner-effort.md), [shared buffers](host-cpu.md) (5cdd18c8) | Also snapshots as differences, and reused slabs (e2a24273) |
+|---|---|---|
+| Limit | 10.8 s (link; CPU 7.7 s) | 11.1 s (link; CPU 7.7 s) |
+| Makespan | Over 42 s: 289 tasks were not complete | **53.1 s, 4.8 times the limit** |
+| Hosts with all tasks acknowledged: 50% / 90% / last | 4.7 / 4.8 / 5.0 s | 1.1 / 1.4 / 1.7 s |
+| With a first byte for all tasks | 26.4 / 37.5 s / over 42 s | 20.1 / 27.1 / 44.1 s |
+| With all tasks complete | 33.2 / 40.6 s / over 42 s | 27.0 / 31.7 / 53.1 s; the long tail is 21.4 s |
+| The median host over the limit (3.5 at be5a22e8) | 3.1 | 2.4 |
+| One task: p50 / p99 | 28.0 s / over 42 s | 21.3 / 38.2 s |
+| One small read: p50 / p99 | 0.25 / 4.1 s | 0.18 / 1.4 s |
+| Hosts' cores up to the 90% | Computing 12%, kernel 37%, disk 0%, hypervisor 13%, waiting for sources 19%, for the acknowledgement 4%, finished 15% | Computing 14%, kernel 45%, disk 0%, hypervisor 12%, waiting for sources 16%, finished 13% |
+| Holders' cores | Idle 53% | Computing 9%, kernel 23%, hypervisor 15%, idle 52%. The busiest had no idle time |
+| The leader's busiest thread | 75%; 88 to 99% from 13 s on | 48%; at most 69% after the first 3 s, in the samples of every other second |
+| A host's link | 1.03 copies | 1.04 copies |
+| Why the last 3% were last | Slower machines: the hypervisor took 37% of their cores | The same: it took 26%, against 12%, and they waited 4% of the time. They had no more work |
+
+These machines were slower than the earlier ones: plain TCP reached 204 to 216 MB/s, against 262 to 267. So only ratios compare, and the makespan's, 4.8 against 5.0, shows no gain:
+the slowest virtual machine decides it.
+
+**The model's gain did not appear at first.** The benchmark has no evictions. On real hosts the agent's cache was full after 13 s, and from then on the leader indexed whole unions again.
+The second column applies only the differences. Its two changes were not measured apart.
+
+Further runs on the same machines had warm node caches, so each is an upper bound on its gain:
+
+| Run | Hosts complete: 50% / 90% / last | The same machines before |
+|---|---|---|
+| 5cdd18c8, `CEP_UNCACHED=1` | 29.3 / 35.9 s / over 42 s | 33.2 / 40.6 s |
+| 5cdd18c8, the leader, a holder and an agent killed at 7 s | 33.8 / 36.6 s / over 50 s, with 72 tasks left and 2 reports | 33.2 / 40.6 s |
+| e2a24273, agents with 3 GB of cache | 22.8 / 28.2 / 45.5 s; the leader's thread 37% | 27.0 / 31.7 / 53.1 s |
+
+So the faults no longer slow the median host, where they had cost 1.8 times. No checked output was wrong in any run.
+
+## What stands in the way
+
+1. **The hosts' cores.** From 5 to 19 s the median host has under 6% idle time. It uses 38 CPU seconds in all, and its agent 9 of them. The controls on the same machines explain 22:
+   13.4 for plain TCP through the tunnel, 8.4 for plain writes to new pages, and 0.7 for cryptography. The limit counts only 1.6 for those writes, their cost on used pages.
+   In one host's profile, allocating and zeroing pages takes a fifth of all samples, and hashing and copying by cep 5%.
+2. **The slowest machine.** Its own cores must receive and write its outputs, so no schedule can move that work.
+3. **The busiest holder** sends 400 MB/s with saturated cores until the median host is done. Hosts relay only a fifth of what they receive. Once they are faster, it will be the limit.
+4. **The leader at full size.** In the model, 1,000 hosts with this short job still saturate it. Larger clusters were not run: they have the same two cores per host.
