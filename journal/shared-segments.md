@@ -63,7 +63,6 @@ false temporary reports on a version without a parent, 6 s after the tasks' agen
 
 ## What remains
 
-- `cep ls --node` sums each version's layers, which is quadratic: 1 s for 1,000 versions.
 - The manifests of removed layers stay in the catalog until the chain ends, since they keep the numbering. A tombstone with three counts would do.
 - The leader concatenates the chain's manifest again after each seal, on its own thread: a second copy without names. Tables in pieces would avoid both.
 - After a restore that reuses segment IDs, a node's cache can keep the former record of a segment until its eviction. Its blocks then fail their proofs, and readers use the holder.

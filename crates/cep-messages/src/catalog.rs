@@ -173,7 +173,7 @@ pub enum CatalogReply {
     Removed(PinnedTotals),
     Draining(DrainId),
     /// `None` if the node has nothing of the version.
-    Holding(Option<Holding>),
+    Holdings(Vec<Option<Holding>>),
     /// In ascending order of their IDs. An empty page is the last.
     Layers(Vec<VersionInfo>),
     Segments(RangeSet),

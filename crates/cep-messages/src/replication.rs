@@ -29,8 +29,11 @@ pub enum ReplicationCall {
     StartDrain(NodeId),
     /// Lets a node accept publications and pinned copies again, if this is its current drain: `Done`.
     CancelDrain(NodeId, DrainId),
-    /// Sums what the catalog places on `node` of the version `name`: `Holding`.
-    GetHolding { node: NodeId, name: VersionName },
+    /// Sums what the catalog places on `node` of each version in `names`: `Holdings`.
+    ListHoldings {
+        node: NodeId,
+        names: Vec<VersionName>,
+    },
     /// Lists a page of the layers whose IDs follow `after`, or only of those with segments of the version
     /// `used_by`: `Layers`. The calls below take the ID of a layer as their `version`.
     ListLayers {
@@ -197,6 +200,9 @@ impl NodeEntry {
         self.is_alive() && self.drain.is_none()
     }
 }
+
+/// The limit of the `names` in [`ReplicationCall::ListHoldings`].
+pub const MAX_HOLDING_NAME_COUNT: usize = 1024;
 
 /// What the catalog places on one node of one version. All counts are zero for an open version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cep_layout::{FileTable, NodeId, RangeSet, SegmentId};
 use cep_messages::admin::FileRange;
 use cep_messages::replication::{
-    BatchPage, Holding, RangeSummary, SegmentBatch, SegmentKeys, get_key_segments,
+    BatchPage, RangeSummary, SegmentBatch, SegmentKeys, get_key_segments,
 };
 
 use super::SealedVersion;
@@ -69,17 +69,6 @@ impl SealedVersion {
         }
         batches.extend(open_batches.into_values().map(|open| open.batch));
         batches
-    }
-
-    /// Counts the files and the bytes of the segments that are placed on `node`.
-    pub fn sum_holding(&self, node: NodeId) -> Holding {
-        let (mut holding, mut previous_file) = (Holding::default(), None);
-        for segment in self.iter_segments(Some(node), 0) {
-            let file = self.manifest.get_segment_file(segment);
-            holding.file_count += u64::from(previous_file.replace(file) != Some(file));
-            holding.byte_count += self.manifest.get_segment_extent(segment).byte_count();
-        }
-        holding
     }
 
     /// Returns the bytes in the groups with `keys`. Segments that do not exist are ignored.

@@ -223,6 +223,25 @@ impl Model {
         assert!(used.is_subset(&kept) && self.pinned.is_subset(&kept));
     }
 
+    /// Compares the holdings of all versions with the sums over the layers of each.
+    fn check_holdings(&self) {
+        let names = Vec::from_iter(self.sealed.keys().cloned());
+        for (name, actual) in names.iter().zip(self.catalog.list_holdings(NODE, &names)) {
+            let version = self.catalog.find_version(name).unwrap();
+            let (mut files, mut byte_count, mut pinned_bytes) = (BTreeSet::new(), 0, 0);
+            for layer in self.catalog.list_version_layers(version).unwrap() {
+                let ids = layer.iter_segments(Some(NODE), 0).map(u64::from);
+                let ids: RangeSet = ids.map(|id| id..id + 1).collect();
+                files.extend(list_numbers(&layer, layer.iter_segments(Some(NODE), 0)));
+                byte_count += layer.count_bytes(&ids);
+                pinned_bytes += self.catalog.count_pinned_bytes(&layer, NODE, &ids);
+            }
+            let actual = actual.map(|it| (it.file_count, it.byte_count, it.pinned_bytes));
+            let expected = (files.len() as u64, byte_count, pinned_bytes);
+            assert_eq!(actual, (byte_count > 0).then_some(expected), "{name}");
+        }
+    }
+
     fn check_version(&mut self, name: &VersionName) {
         let (view, expected) = (
             self.catalog.find_view(name).unwrap(),
@@ -353,6 +372,7 @@ fn random_chains_keep_exactly_the_segments_that_their_versions_use() {
                 _ => {}
             }
             model.check_layers();
+            model.check_holdings();
             if let Some(name) = model.sealed.keys().choose(&mut model.rng).cloned() {
                 model.check_version(&name);
             }

@@ -17,6 +17,7 @@ mod format_1;
 mod format_2;
 mod format_3;
 mod format_4;
+mod holdings;
 mod inventory;
 mod listing;
 mod open;

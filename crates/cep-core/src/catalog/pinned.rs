@@ -64,12 +64,15 @@ impl Catalog {
         known.fold(segments.clone(), |segments, known| segments.subtract(known))
     }
 
-    /// Returns the size of the pinned copies on `node` of those segments of `layer` that are not unused.
-    pub fn get_pinned_bytes(&self, layer: &SealedVersion, node: NodeId) -> u64 {
-        self.pinned.get(&(layer.info.id, node)).map_or(0, |pinned| {
-            pinned.byte_count
-                - layer.count_bytes(&pinned.segments.intersect(&layer.unused_segments))
-        })
+    /// Returns the size of the pinned copies on `node` of `segments` of `layer`.
+    pub(super) fn count_pinned_bytes(
+        &self,
+        layer: &SealedVersion,
+        node: NodeId,
+        segments: &RangeSet,
+    ) -> u64 {
+        let pinned = self.pinned.get(&(layer.info.id, node));
+        pinned.map_or(0, |pinned| pinned.count_bytes(layer, segments))
     }
 
     pub(super) fn iter_pinned(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cep_layout::{NodeId, VersionId};
 use cep_messages::catalog::{CatalogReply, VersionSummary};
-use cep_messages::replication::{Holding, ReplicationCall};
+use cep_messages::replication::{Holding, MAX_HOLDING_NAME_COUNT, ReplicationCall};
 use cep_session::catalog::call_catalog;
 use cep_session::{Error, SchedulerClient, catalog};
 use serde::Serialize;
@@ -25,13 +25,16 @@ pub async fn list_holdings(
     node: NodeId,
 ) -> Result<Vec<(VersionSummary, Holding)>, Error> {
     let mut holdings = Vec::new();
-    for version in catalog::list_versions(client).await? {
-        let call = ReplicationCall::GetHolding {
-            node,
-            name: version.name.clone(),
-        };
-        let holding = call_catalog!(client, call.into() => Holding);
-        holdings.extend(holding.map(|holding| (version, holding)));
+    for versions in catalog::list_versions(client)
+        .await?
+        .chunks(MAX_HOLDING_NAME_COUNT)
+    {
+        let names = versions.iter().map(|it| it.name.clone()).collect();
+        let call = ReplicationCall::ListHoldings { node, names };
+        let page = versions
+            .iter()
+            .zip(call_catalog!(client, call.into() => Holdings));
+        holdings.extend(page.filter_map(|(version, holding)| Some((version.clone(), holding?))));
     }
     Ok(holdings)
 }

@@ -295,7 +295,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::FindObsoletePublications { .. }
         | CatalogCall::GetNodeRecords { .. } => ("acting as a holder", Role::Node),
         CatalogCall::Replication(call) => match call {
-            ReplicationCall::GetHolding { .. }
+            ReplicationCall::ListHoldings { .. }
             | ReplicationCall::ListLayers { .. }
             | ReplicationCall::FindSegments { .. }
             | ReplicationCall::ListBatches { .. }

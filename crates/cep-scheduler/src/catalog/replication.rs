@@ -1,11 +1,13 @@
 //! The leader's side of drains, replications and scrubs. It keeps no state outside the catalog.
 
 use cep_core::catalog::Catalog;
-use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo, VersionName};
+use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo};
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::publication::{Task, TaskOutput};
 use cep_messages::repair::RepairCommand;
-use cep_messages::replication::{CopyAction, CopyReport, CopyTask, Holding, ReplicationCall};
+use cep_messages::replication::{
+    CopyAction, CopyReport, CopyTask, MAX_HOLDING_NAME_COUNT, ReplicationCall,
+};
 use cep_messages::session::CallError;
 use cep_transport::Identity;
 
@@ -31,10 +33,17 @@ impl CatalogService {
                 self.propose(CatalogCommand::CancelDrainById(node, drain))
                     .await
             }
-            ReplicationCall::GetHolding { node, name } => self
-                .get_holding(node, &name)
-                .await
-                .map(CatalogReply::Holding),
+            ReplicationCall::ListHoldings { node, names } => {
+                if names.len() > MAX_HOLDING_NAME_COUNT {
+                    return Err(CallError::Invalid(format!(
+                        "the call has {} version names, and the limit is {MAX_HOLDING_NAME_COUNT}",
+                        names.len()
+                    )));
+                }
+                let catalog = self.read_linearizably(Catalog::clone).await?;
+                let holdings = run_blocking(move || catalog.list_holdings(node, &names));
+                Ok(CatalogReply::Holdings(holdings.await))
+            }
             ReplicationCall::ListLayers { used_by, after } => {
                 let layers = self.read_linearizably(|catalog| catalog.list_layers(used_by, after));
                 layers.await?.map(CatalogReply::Layers)
@@ -106,42 +115,6 @@ impl CatalogService {
                 Ok(CatalogReply::Ranges(summary.await))
             }
         }
-    }
-
-    async fn get_holding(
-        &self,
-        node: NodeId,
-        name: &VersionName,
-    ) -> Result<Option<Holding>, CallError> {
-        let lookup = self.read_linearizably(|catalog| {
-            let version = catalog.find_version(name).ok()?;
-            if let Some(open) = catalog.get_open(version) {
-                return open.has_parts(node).then_some(None);
-            }
-            let layers = catalog.list_version_layers(version).ok()?;
-            let pinned_bytes = layers
-                .iter()
-                .map(|layer| catalog.get_pinned_bytes(layer, node))
-                .sum();
-            Some(Some((layers, pinned_bytes)))
-        });
-        Ok(match lookup.await? {
-            None => None,
-            Some(None) => Some(Holding::default()),
-            Some(Some((layers, pinned_bytes))) => {
-                let mut total = Holding {
-                    pinned_bytes,
-                    ..Holding::default()
-                };
-                let sum_layers =
-                    move || Vec::from_iter(layers.iter().map(|layer| layer.sum_holding(node)));
-                for holding in run_blocking(sum_layers).await {
-                    total.file_count += holding.file_count;
-                    total.byte_count += holding.byte_count;
-                }
-                (total.file_count > 0).then_some(total)
-            }
-        })
     }
 
     /// Returns the report of the task, once `node` has announced what the task has changed.
