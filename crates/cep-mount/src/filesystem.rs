@@ -267,6 +267,8 @@ impl fuser::Filesystem for Adapter {
             .map_err(|flags| io::Error::other(format!("the kernel lacks {flags:?}")))?;
         let optional = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
         let _ = config.add_capabilities(optional & config.capabilities());
+        // `FileReader` needs a thread that waits for each request, and the requests of a call in order.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         let _ = config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT);
         if !self.filesystem.options.uses_page_cache
             && !config

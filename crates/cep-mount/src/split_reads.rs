@@ -14,10 +14,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::reader_thread::{count_read_calls, get_call_length, is_thread_alive};
+use crate::reader_thread::{SystemCall, count_read_calls, get_system_call, is_thread_alive};
 
-/// A request has at most 256 pages. One of up to this length is the last of its call.
-const MAX_LAST_REQUEST_BYTES: u64 = 255 * 4096;
+/// A request has at most 256 pages, and each unaligned buffer wastes less than two. So one of up to this
+/// length is the last of its call, unless that has more than 64 buffers.
+const MAX_LAST_REQUEST_BYTES: u64 = 128 * 4096;
 /// The length of the reads that collect the bytes of a call.
 const READ_BYTES: u64 = 1 << 20;
 
@@ -94,7 +95,11 @@ impl FileReader {
         };
         let request_bytes = range.end - range.start;
         let may_continue = request_bytes > MAX_LAST_REQUEST_BYTES && range.end < self.file.length();
-        if may_continue && let Some(call_bytes) = get_call_length(thread_id).await {
+        let system_call = match may_continue {
+            true => get_system_call(thread_id).await,
+            false => None,
+        };
+        if let Some(SystemCall::Read(call_bytes)) = system_call {
             let end = range.start.saturating_add(call_bytes).max(range.end);
             let buffer = Buffer::read(&self.file, range.start..end).await?;
             return Ok(self.read_buffered(thread_id, range, buffer));
@@ -104,7 +109,10 @@ impl FileReader {
             if previous_call_count.is_some() && previous_call_count == count_read_calls(thread_id) {
                 send_bus_error(thread_id, range.start);
             }
-        } else if may_continue && let Some(call_count) = count_read_calls(thread_id) {
+        } else if may_continue
+            && system_call.is_none()
+            && let Some(call_count) = count_read_calls(thread_id)
+        {
             self.expect_request(thread_id, range.end, Rest::Unknown { call_count });
         }
         result
