@@ -6,7 +6,7 @@
 |---|---|---|
 | xarray appends to a Zarr store that has a variable without the append dimension, compressed with gzip | It writes that variable again, and gzip stores the time. Every earlier version became `corrupt`, in Zarr 2 and 3 | With `--append-dim`, such arrays are copied whole. Without it, gzip is refused |
 | A node starts on a copy of its data directory, and the original is deleted afterwards | It served the copies of `--appendable` from the original, and then reported them as missing | It prefers the file in its own directory |
-| Two versions of `NAME@latest` are opened with `engine="h5netcdf", chunks={}` | Their difference is 0, since xarray names dask arrays after the URL | A known issue. fsspec's `open` cannot tell that caller from another |
+| Two versions of `NAME@latest` are opened with `engine="h5netcdf", chunks={}` | Their difference is 0, since xarray names dask arrays after the URL | fsspec's `open` cannot tell that caller from another, so it cannot refuse. Opening an alias now patches xarray's `_get_mtime`, which is part of that name |
 | The guide's recipe for changed files | Nothing had created its timestamp file. The first recipe also removed old versions after a failed step | The guide is corrected |
 
 Arrays without the dimension are copied for every codec. Blosc's block order depends on its threads, and any codec's output can change with a release, so a list of

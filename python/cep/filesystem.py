@@ -35,6 +35,7 @@ from cep._asyncio import get_loop, run_operation
 from cep._file import CepFile, SmallReadCache
 from cep._fsspec_patches import omit_absent_files, patch_fsspec
 from cep._globs import match_path, normalize_pattern
+from cep._xarray_patches import separate_alias_names
 from cep.client import Client
 from cep.errors import (
     CepError,
@@ -393,6 +394,8 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             _refuse_write(path)
         if (cache_type, options.get("block_size")) == _XARRAY_DEFAULT_CACHE:
             cache_type, options["block_size"] = SmallReadCache.name, None
+        if is_latest(split_url(path)[0]):
+            separate_alias_names()
         with prevent_zarr_2_fill_values():
             path = self.client.resolve_url(path)
             info = self._stat_path(path)

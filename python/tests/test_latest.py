@@ -102,3 +102,14 @@ def test_a_dataset_keeps_its_version(name: str, seal_version: Sealer, tmp_path: 
         assert cep.open_output(output).v == value
     assert [pickle.loads(reader).read().v.item() for reader in readers] == [1, 2]
     assert (datasets[1] - datasets[0]).v.values == [1]
+
+
+def test_another_engine_gives_two_versions_different_dask_names(
+    name: str, seal_version: Sealer, tmp_path: Path
+) -> None:
+    path, datasets = tmp_path / "a.nc", []
+    for value in (1, 2):
+        xr.Dataset({"v": ("x", [value])}).to_netcdf(path, engine="h5netcdf")
+        seal_version(str(value), path.read_bytes())
+        datasets.append(xr.open_dataset(f"cep://{name}@latest/a", engine="h5netcdf", chunks={}))
+    assert (datasets[1] - datasets[0]).v.values == [1]
