@@ -13,10 +13,10 @@ use crate::catalog::{RepairCopies, SealedVersion};
 use crate::status::{Announcements, combine_announcements};
 
 /// The bounds of a batch. Within them, each node gets about [`BATCHES_PER_NODE`], so that all share
-/// the work until its end.
+/// the work until its end, and the copies of one node lie on that many others.
 const MIN_BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_BYTES: u64 = 1 << 30;
-const BATCHES_PER_NODE: u64 = 8;
+const BATCHES_PER_NODE: u64 = 32;
 /// The limit of the deficits, and of the surplus copies, that one survey returns.
 const MAX_RESULT_COUNT: usize = 4096;
 
