@@ -20,6 +20,48 @@ backlog, price and bytes by kind showed other causes in the worst seeds.
 
 (a) Measured with three other changes, of which only this one concerns stages. (b) It had the long tail of the first row in other runs, and takes 1.25 with all four changes.
 
+The stages for 2 waiters were later limited to cells without a copy. Seed 3042 then takes 1.18.
+
+## On new seeds
+
+Seeds 4001 to 4100, at commits afb477ae and 7d1ba632. Other changes of the planner and of the workers' pulls lie between them too.
+
+| | p50 | p90 | Maximum | Geometric mean |
+|---|---|---|---|---|
+| Required | 1.08 | 1.15 | 1.5 | |
+| Before | 1.12 | 1.36 | 2.61 | 1.172 |
+| After | **1.12** | **1.31** | **1.58** | 1.155 |
+
+So the long tails are gone, and the median has not moved. Real processes take 1.21, 1.17 and 1.03 on seeds 4001 to 4003, where the model has 1.20, 1.09 and 1.02. `irregular` was not measured on new seeds.
+
+## Small searches cost more than they saved
+
+The searches [shrank whenever the leader's thread was half busy](planner-effort.md), which 192 workers achieve. The model shows that only with `--charge-cpu-time`.
+`basins`, seed 7401, real processes on an idle machine, two runs each:
+
+| Build | Over the bound | The holders' bytes over one copy |
+|---|---|---|
+| 4cb6b504 | 1.28, 1.30 | 1.71, 1.73 |
+| With shrinking searches | 1.39, 1.35 | 1.96, 1.97 |
+| The same without the rules for larger pulls, the first suspect | 1.34, 1.33 | 1.94, 1.93 |
+| The same with full searches | 1.28, 1.28 | 1.77, 1.74 |
+
+With fewer than 500 requests, they now shrink only while receivers wait. That was measured in the model alone, with CPU time charged:
+
+| Least mean wait | Three seeds of `basins` and `mixed` | 100 hosts (`bench control --agents --model --short`): makespan; the leader's CPU time |
+|---|---|---|
+| None | 1.111 | 11.5 s; 4.6 s |
+| 0.1 rounds | 1.095 | 11.6 s; 7.2 s |
+| **0.3 rounds** | 1.081 | 11.6 s; 7.9 s |
+| Before searches shrank | 1.066 | |
+
+## 6,000 workers
+
+`mixed` at scale `wide` (seed 1) takes 36.5 s, or 1.32 times its floor, where 1.15 is required. 99% of the workers finish within 1.02 times the floor. The last few lag from the first seconds on, and
+stay below their links' rate although they have four rounds of work. A budget that is 1.5 rounds larger for them gave 36.4 s, so admission is not the cause. Their pulls were not traced.
+
+The class bound of that workload was 63 s, far above the run: 900 sampled classes overload some of 400 holders by chance. With over 28 holders, the floor now stands in.
+
 ## Rejected
 
 | Option | Result |
@@ -29,6 +71,7 @@ backlog, price and bytes by kind showed other causes in the worst seeds.
 | The flow also places the duplicates that weak relays cannot supply, and a duplicate from another holder has a price | 16 seeds: 1.277 to 1.271 |
 | A holder prefers cells with few replicas, also for duplicates | 12 seeds: none moved by more than 0.05 |
 | A downlink's estimate falls whenever its worker reports that its path delays it, and only then | 29 seeds: 1.185 with and without |
+| An assignment that a later one has passed is no evidence against a downlink | 29 seeds: 1.185 to 1.181, but seed 3005 took 1.75 |
 | A holder's rate starts from its receivers' completions; twice the prior of a holder; a larger budget without slack; a higher price of unplanned copies; more and larger stages | A factorial design of 57 pairs (standard error 1%) found no gain. More stages cost 2.4% |
 
 ## What stands in the way

@@ -44,9 +44,19 @@ and its hosts used 553 CPU seconds against 376; the first touch of the machine's
 The default block of `xrootd` is now 32 KiB, and the slice of `http_cache` stays 256 KiB. On `hotspot`, XRootD is at the limit of any system without relays: the two holders
 need 105 s to send 8.4 GB at 40 MB/s each. It needs up to 66 GiB and 19,100 threads on `mixed`.
 
+## The cores or the schedule
+
+The link model now has shared hosts: one receiver per host and job, which is replaced as tasks arrive. It has no CPU limit, and no windows of tasks. Seed 901, one run each, over the floor:
+
+| Workload | Real processes | With `--slowdown 2` (commit ae7c9f5e); mean use of the cores | Link model |
+|---|---|---|---|
+| `mixed` | 1.30 | 1.09; 37% | 1.04 |
+| `basins` | 1.24 | Not run | 1.04 |
+| `hotspot` | 1.26 | **1.22**; 52% | 1.04 |
+
 ## What stands in the way
 
-- The three runs that miss use 70 to 80% of the cores on average, and those with spare cores take 1.06. A run with `--slowdown 2` would show whether the cores or the schedule are the cause.
+- `mixed` is limited by the cores. `hotspot` hardly gains from slower links, so it has a cause that the model lacks, and that has not been traced.
 - `http_cache` has a tail that is not understood: nearly all bytes had arrived at the timeout, and the logs that were read had no error. nginx polls a locked slice every 500 ms, which may be the cause.
   Larger slices, or no lock, may be faster. Until that is known, compare with XRootD.
 - The peers have no result on `basins`. One run of `xrootd`, beside two builds, was stopped after 180 s including its set-up, with a peak of 102 GiB.

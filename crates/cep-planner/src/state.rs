@@ -29,6 +29,9 @@ const MAX_ASYMMETRY: f64 = 11.0;
 /// The round per peer below which no short job makes the periodic work, which visits them all, more
 /// frequent.
 const MIN_ROUND_S_PER_PEER: f64 = 0.001;
+/// The number of incomplete requests from which the leader keeps CPU time free, since the replacements
+/// after a failure would otherwise take too long.
+const HEADROOM_REQUEST_COUNT: usize = 500;
 /// A request is short below this share of the mean size in its job.
 const MAX_SHORT_SIZE_RATIO: f64 = 0.125;
 /// One step runs further phases of an update until it has visited this many peers.
@@ -402,7 +405,8 @@ impl State {
         self.time_scale.unreported_count = requests.filter(|it| !it.has_snapshot).count();
         let active_count: usize = jobs.iter().map(|(_, workers)| workers.len()).sum();
         let assignment_count = self.assignments.count() as f64 / active_count.max(1) as f64;
-        (self.load).update_factors(self.now, old_round_s, assignment_count);
+        let needs_headroom = active_count >= HEADROOM_REQUEST_COUNT;
+        (self.load).update_factors(self.now, old_round_s, assignment_count, needs_headroom);
         self.time_scale.update_load(active_count, &self.load);
         let mut all_times = Vec::new();
         for (share, workers) in &jobs {
