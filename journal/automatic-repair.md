@@ -37,3 +37,15 @@ received from that source.
 
 A strict priority would starve repair on a cluster that is always busy. Repair is an owner in the fair queues whose bytes count 16 times. A job that saturates every node took 55.6 s beside a repair,
 and 52.4 s alone: 6% more (the same run). The nodes read 1.06 times the lost bytes.
+
+## Time of a repair
+
+One run each, with `bench/repair.py` on a busy machine. The bound is 3.1 to 3.2 s. The times include up to a second of polling, and one file takes 2 s.
+
+| Placement | Time | Over the bound (the target is 1.5) | A job beside it |
+|---|---|---|---|
+| The idlest node | 85 s | 27 | 6% slower |
+| Spread by source, 8 batches for each node | 12.2 s | 3.9 | 7% |
+| 32 batches for each node (development build) | 5.9 s | 1.8 | 7% |
+
+Repair can use only the nodes that have the other copies. If two nodes have published the same files, one link sends them all.
