@@ -9,6 +9,7 @@ mod orphans;
 mod publication;
 mod publication_model;
 mod requests;
+mod surplus;
 mod watches;
 
 use std::fs::{self, File};

@@ -28,7 +28,7 @@ impl FetchBlocks for LocalFetcher<'_> {
 }
 
 /// Publishes the file, and replaces it by a pinned copy in the binding 2.
-fn pin_file(fixture: &mut Fixture, sealed: &Sealed) {
+pub(super) fn pin_file(fixture: &mut Fixture, sealed: &Sealed) {
     fixture.publish(&fixture.describe_source(&[])).unwrap();
     let (store, records) = (&fixture.store, sealed.get_records());
     fixture.writer.bind_parts(&records).unwrap();

@@ -62,9 +62,13 @@ impl HolderWriter {
         (remaining.segments).retain(|_, copy| copy.binding_number != number);
         remaining.binding_numbers.remove(&number);
         // A later binding may get this number, and must not get its damage.
-        remaining.save_health()?;
+        let is_saved = remaining.save_health().is_ok();
         self.store.set_version(version, Some(remaining));
         held.remove_binding_files(number);
+        // A failure has emptied the record. On a full disk, it can be written only now.
+        if !is_saved {
+            self.store.record_health_change(version);
+        }
         let sizes = copies.iter().map(|copy| copy.bound.extent.byte_count());
         Ok(sizes.sum())
     }

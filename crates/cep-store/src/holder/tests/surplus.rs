@@ -1,0 +1,100 @@
+//! When a node obeys the order to delete a surplus binding.
+
+use cep_messages::replication::RunId;
+
+use super::orphans::pin_file;
+use super::*;
+
+const PINNED_NUMBER: u64 = 2;
+const RUN: RunId = 1;
+const OTHER_RUN: RunId = 2;
+
+/// Returns a node whose only copy is pinned, and whose deletion [`RUN`] has prepared.
+fn create_prepared() -> (Fixture, Sealed) {
+    let mut fixture = Fixture::new();
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    pin_file(&mut fixture, &sealed);
+    fs::remove_file(&fixture.path).unwrap();
+    fixture.writer.prepare_deletion(VERSION, (0..1).into(), RUN);
+    (fixture, sealed)
+}
+
+#[track_caller]
+fn assert_deletion(mut fixture: Fixture, sealed: &Sealed) {
+    let deleted_bytes = fixture.writer.delete_binding(VERSION, PINNED_NUMBER, RUN);
+    assert_eq!(deleted_bytes.unwrap(), FILE_BYTES);
+    assert!(!fixture.get_version_path("2.data").exists());
+    let missing = RangeSet::from_iter(fixture.restart().find_missing_bytes(sealed));
+    assert_eq!(missing, (0..FILE_BYTES).into());
+}
+
+#[track_caller]
+fn assert_refusal(mut fixture: Fixture, sealed: &Sealed) {
+    let result = fixture.writer.delete_binding(VERSION, PINNED_NUMBER, RUN);
+    assert_error(result, "since its deletion was prepared");
+    assert_eq!(fixture.restart().find_missing_bytes(sealed), []);
+}
+
+#[test]
+fn only_a_check_of_its_own_segments_voids_a_deletion() {
+    let (mut fixture, sealed) = create_prepared();
+    (fixture
+        .writer
+        .repair_indexes(VERSION, &(1..2).into(), OTHER_RUN))
+    .unwrap();
+    assert_deletion(fixture, &sealed);
+
+    let (mut fixture, sealed) = create_prepared();
+    (fixture
+        .writer
+        .repair_indexes(VERSION, &(0..2).into(), OTHER_RUN))
+    .unwrap();
+    assert_refusal(fixture, &sealed);
+}
+
+#[test]
+fn a_restart_or_another_preparation_voids_a_deletion() {
+    let (fixture, sealed) = create_prepared();
+    assert_refusal(fixture.restart(), &sealed);
+
+    let (mut fixture, sealed) = create_prepared();
+    (fixture.writer).prepare_deletion(VERSION, (0..1).into(), OTHER_RUN);
+    assert_refusal(fixture, &sealed);
+}
+
+#[test]
+fn a_published_or_unprepared_segment_is_not_deleted() {
+    for ((mut fixture, sealed), number, segments) in [
+        (Fixture::create_sealed(), 1, 0..1),
+        (create_prepared(), PINNED_NUMBER, 1..2),
+    ] {
+        fixture
+            .writer
+            .prepare_deletion(VERSION, segments.into(), RUN);
+
+        let deleted_bytes = fixture.writer.delete_binding(VERSION, number, RUN);
+
+        assert_eq!(deleted_bytes.unwrap(), 0);
+        assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
+    }
+}
+
+#[test]
+fn a_deletion_needs_no_free_space() {
+    let (fixture, sealed) = create_prepared();
+    // As on a full disk, the record of damage cannot be replaced.
+    fs::create_dir(fixture.get_version_path("health.tmp")).unwrap();
+
+    assert_deletion(fixture, &sealed);
+}
+
+#[test]
+fn an_interrupted_deletion_can_be_repeated() {
+    let (fixture, sealed) = create_prepared();
+    fs::remove_file(fixture.get_version_path("2.data")).unwrap();
+
+    let mut fixture = fixture.restart();
+    fixture.writer.prepare_deletion(VERSION, (0..1).into(), RUN);
+
+    assert_deletion(fixture, &sealed);
+}
