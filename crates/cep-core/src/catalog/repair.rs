@@ -39,6 +39,16 @@ impl RepairState {
         self.copies.get(&version)
     }
 
+    /// Returns the recorded copy with the binding `number` on `node`.
+    pub fn find_copy(&self, version: VersionId, node: NodeId, number: u64) -> Option<RepairCopy> {
+        let segments = RangeSet::clone(self.get_copies(version)?.get(&(node, number))?);
+        Some(RepairCopy {
+            version,
+            node,
+            binding: PinnedBinding { number, segments },
+        })
+    }
+
     /// Forgets the copies of `segments`, which no version uses any more.
     pub(super) fn forget_segments(&mut self, version: VersionId, segments: &RangeSet) {
         if let Some(mut copies) = self.copies.remove(&version) {
@@ -52,9 +62,8 @@ impl RepairState {
     }
 
     fn has_copy(&self, copy: &RepairCopy) -> bool {
-        let key = (copy.node, copy.binding.number);
-        let segments = self.get_copies(copy.version).and_then(|all| all.get(&key));
-        segments.is_some_and(|segments| **segments == copy.binding.segments)
+        let recorded = self.find_copy(copy.version, copy.node, copy.binding.number);
+        recorded.as_ref() == Some(copy)
     }
 
     fn change_settings(
@@ -115,8 +124,11 @@ impl Catalog {
                 let PinnedBinding { number, segments } = copy.binding;
                 let segments =
                     segments.subtract(&self.require_sealed(copy.version)?.unused_segments);
-                let copies = self.repair.copies.entry(copy.version).or_default();
-                Arc::make_mut(copies).insert((copy.node, number), Arc::new(segments));
+                // An empty copy has no witnesses, so it could never be released.
+                if !segments.is_empty() {
+                    let copies = self.repair.copies.entry(copy.version).or_default();
+                    Arc::make_mut(copies).insert((copy.node, number), Arc::new(segments));
+                }
             }
             RepairCommand::ReleaseCopy {
                 copy,

@@ -1,5 +1,7 @@
 //! Tests of the catalog's commands and listings, and of the assembly of a seal.
 
+mod repair;
+
 use std::ops::Range;
 
 use cep_layout::{Extent, RecordCursor, Selection, SelectionItem};

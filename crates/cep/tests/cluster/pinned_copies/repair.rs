@@ -156,3 +156,34 @@ fn the_background_scrub_finds_damage_of_a_pinned_copy_which_is_then_replaced() {
     cluster.kill("node-0");
     cluster.assert_download(&content);
 }
+
+#[test]
+fn a_requested_copy_that_reuses_the_number_of_a_repair_copy_is_not_deleted() {
+    let content = generate_bytes(5, FILE_BYTES);
+    let cluster = start_with_one_copy(2, &content);
+    cluster.cep("dataset set ocean --copies 2").expect_success();
+    wait_for_status(&cluster, "/repair/copied_bytes", FILE_BYTES);
+    cluster.publish_part("ocean@v2", "a", 0, b"content", 0..7);
+    cluster.cep("seal ocean@v2").expect_success();
+    wait_for_status(&cluster, "/repair/copied_bytes", FILE_BYTES + 7);
+    (cluster.cep("dataset set ocean --copies none")).expect_success();
+    cluster.kill("node-1");
+    // The node returns with an old disk.
+    let paths = list_node_files(&cluster, "node-1", "data").into_iter();
+    let path = paths
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap();
+    fs::remove_dir_all(path.parent().unwrap()).unwrap();
+    cluster.restart_missing();
+    (cluster.cep("replicate ocean@v1 --copies 2")).expect_success();
+    assert!(path.exists());
+
+    cluster.cep("dataset set ocean --copies 1").expect_success();
+
+    // The copy of the second version shows that the deletions have begun.
+    wait_until("the deletion of the other copy", || {
+        cluster.get_status()["repair"]["deleted_bytes"].as_u64() > Some(0)
+    });
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(path.exists());
+}
