@@ -20,9 +20,11 @@ use tokio::time::Instant;
 use crate::catalog::CatalogService;
 use crate::raft::RaftHandle;
 
-/// The nodes that one job asks to store its copy.
+/// The failed downloads, and the repeated refusals, after which one job ends. A node's first refusal
+/// is not counted, since any number of full or volatile nodes may be preferred to one with space.
 const MAX_ATTEMPT_COUNT: usize = 3;
-/// For this long after it has failed to store a copy, a node is the last choice for others.
+/// For this long after it has failed to store a copy, a node is the last choice for others, and
+/// its further failures are not logged.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The number of copies that a version needs, and the nodes on which they count.
@@ -50,6 +52,10 @@ struct NodeUsage {
     failed_at: Option<Instant>,
 }
 
+fn is_recent(failed_at: &Instant) -> bool {
+    failed_at.elapsed() < FAILURE_LIFETIME
+}
+
 /// What the jobs of one leader share.
 pub(super) struct Context {
     pub raft: RaftHandle,
@@ -57,6 +63,8 @@ pub(super) struct Context {
     pub status: Arc<Mutex<RepairStatus>>,
     nodes: Mutex<Arc<NodeEntries>>,
     usage: Mutex<BTreeMap<NodeId, NodeUsage>>,
+    /// When the lack of a node for a further copy was last logged.
+    shortage_logged_at: Mutex<Option<Instant>>,
     /// The run of all additions, since a node checks its indexes once for each run.
     run: RunId,
 }
@@ -73,6 +81,7 @@ impl Context {
             status,
             nodes: Mutex::default(),
             usage: Mutex::default(),
+            shortage_logged_at: Mutex::default(),
             run: rand::random(),
         })
     }
@@ -136,9 +145,9 @@ impl Context {
         let keys = copies.find_underreplicated(&nodes, copy_count);
         let keys = keys.subtract(&copies.find_unverified());
 
-        let mut tried_nodes = BTreeSet::new();
+        let (mut tried_nodes, mut attempt_count) = (BTreeSet::new(), 0);
         while !keys.is_empty()
-            && tried_nodes.len() < MAX_ATTEMPT_COUNT
+            && attempt_count < MAX_ATTEMPT_COUNT
             && let Some(node) = self.reserve_target(&copies, &nodes, &keys, source, &tried_nodes)
         {
             tried_nodes.insert(node);
@@ -156,15 +165,32 @@ impl Context {
             let mut usage = self.usage.lock();
             let usage = usage.entry(node).or_default();
             usage.running_count -= 1;
-            match result {
+            let (has_downloaded, error) = match result {
                 Ok(report) if !report.has_failed_download() => {
                     return report.copied_bytes > 0 && !report.missing_keys.intersects(&keys);
                 }
-                Ok(_) => tracing::warn!(%node, "cannot repair: the node reaches no source"),
+                Ok(_) => (true, format!("node {node} reaches no source")),
                 Err(CallError::NotFound(_)) => return false,
-                Err(error) => tracing::warn!("cannot repair: {error}"),
+                Err(error) => (false, error.to_string()),
+            };
+            let is_repeated = usage
+                .failed_at
+                .replace(Instant::now())
+                .is_some_and(|time| is_recent(&time));
+            if !is_repeated {
+                tracing::warn!("cannot repair: {error}");
             }
-            usage.failed_at = Some(Instant::now());
+            attempt_count += usize::from(has_downloaded || is_repeated);
+        }
+        if !keys.is_empty() && tried_nodes.is_empty() {
+            let mut logged_at = self.shortage_logged_at.lock();
+            if logged_at.filter(is_recent).is_none() {
+                *logged_at = Some(Instant::now());
+                tracing::warn!(
+                    "cannot repair: too few nodes are alive and not draining for {} copies",
+                    target.copy_count
+                );
+            }
         }
         false
     }
@@ -183,9 +209,7 @@ impl Context {
         let costs = candidates.filter_map(|&node| {
             let cost = copies.get_target_cost(nodes, node, keys)?;
             let usage = usages.entry(node).or_default();
-            let failure = usage
-                .failed_at
-                .filter(|time| time.elapsed() < FAILURE_LIFETIME);
+            let failure = usage.failed_at.filter(is_recent);
             // The idlest node has just finished the previous batch of `source`. If it got them all,
             // it alone would have to send them when `source` dies.
             let load = usage.running_count + usage.source_counts.get(&source).unwrap_or(&0);
@@ -249,17 +273,20 @@ impl Context {
         });
         let sealed = sealed?;
         let mut batches = Vec::new();
-        let mut ids = segments.iter().flatten().map(|id| id as u32);
-        for batch in sealed.group_segments(&mut ids, u64::MAX) {
-            let mut copies = BatchCopies::new(batch);
-            copies.batch.holders.retain(|&holder| holder != copy.node);
-            if !self
-                .check_copies(version, run, &mut copies, copy_count)
-                .await
-            {
-                return Ok(false);
+        // Nothing is hashed if the holders already know that they have too few copies.
+        for action in [CopyAction::ListKnownCopies, CopyAction::Check] {
+            batches.clear();
+            let mut ids = segments.iter().flatten().map(|id| id as u32);
+            for batch in sealed.group_segments(&mut ids, u64::MAX) {
+                let mut copies = BatchCopies::new(batch);
+                copies.batch.holders.retain(|&holder| holder != copy.node);
+                let collection =
+                    self.collect_reports(version, run, &action, &mut copies, copy_count);
+                if !collection.await {
+                    return Ok(false);
+                }
+                batches.push(copies);
             }
-            batches.push(copies);
         }
         self.run_task(
             version,
@@ -308,11 +335,12 @@ impl Context {
         Ok(true)
     }
 
-    /// Has holders hash their copies until `copy_count` are verified. Returns whether they are.
-    async fn check_copies(
+    /// Has holders run `action` until they have reported `copy_count` copies. Returns whether they have.
+    async fn collect_reports(
         &self,
         version: VersionId,
         run: RunId,
+        action: &CopyAction,
         copies: &mut BatchCopies,
         copy_count: u32,
     ) -> bool {
@@ -323,7 +351,7 @@ impl Context {
             return false;
         }
         for node in holders {
-            let check = self.run_task(version, node, run, &segments, CopyAction::Check);
+            let check = self.run_task(version, node, run, &segments, action.clone());
             if let Ok(report) = check.await {
                 copies.add_report(node, nodes[&node].incarnation, &segments, &report);
             }
