@@ -165,7 +165,7 @@ impl Cli {
         run_command(host, &mut self.build_command("publisher", &arguments)).map(drop)
     }
 
-    fn get_status(&self, host: &Host) -> anyhow::Result<serde_json::Value> {
+    pub fn get_status(&self, host: &Host) -> anyhow::Result<serde_json::Value> {
         let output = run_command(
             host,
             &mut self.build_command("reader", &["status", "--json"]),

@@ -8,7 +8,7 @@ use clap::ValueEnum;
 use rand::rngs::StdRng;
 
 use super::cluster::Cluster;
-use super::{cache_faults, chains, detector_faults, mirrors, pinned_copies, revocation};
+use super::{cache_faults, chains, detector_faults, mirrors, pinned_copies, repair, revocation};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum ScriptedEpisode {
@@ -42,6 +42,8 @@ pub enum ScriptedEpisode {
     Chains,
     /// A mirror follows a growing dataset, while its updates are killed and its holder restarts.
     Mirror,
+    /// The target of automatic repair changes under faults, after all published files are deleted.
+    Repair,
 }
 
 /// Runs `episode`, unless the machine lacks what it needs.
@@ -70,6 +72,7 @@ pub fn run_episode(
         Replication => pinned_copies::replicate_version(cluster, rng),
         Chains => chains::run_episode(cluster, rng),
         Mirror => mirrors::follow_latest(cluster, rng),
+        Repair => repair::run_episode(cluster, rng),
         _ => Ok(()),
     }
     .with_context(|| format!("episode {episode:?}"))?;

@@ -17,6 +17,7 @@ mod overload;
 mod pinned_copies;
 mod placement;
 mod python;
+mod repair;
 mod replica_loss;
 mod revocation;
 mod scheduler_faults;
@@ -64,7 +65,7 @@ pub struct Arguments {
     /// An interpreter that has the `cep` package. If given, its clients are checked too.
     #[arg(long)]
     python: Option<PathBuf>,
-    /// The scripted episodes that run beside the other faults. By default, all in turn.
+    /// The scripted episodes that run beside the other faults. By default, all but `repair` in turn.
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<ScriptedEpisode>,
     /// Run the requests of the scripted episodes through an agent, which has faults of its own.
@@ -89,8 +90,10 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
     let binary = arguments
         .binary
         .map_or_else(build_binary, |path| Ok(fs::canonicalize(path)?))?;
+    let mut default_episodes = ScriptedEpisode::value_variants().to_vec();
+    default_episodes.retain(|episode| !matches!(episode, ScriptedEpisode::Repair));
     let episodes = match arguments.episodes.as_slice() {
-        [] => ScriptedEpisode::value_variants(),
+        [] => default_episodes.as_slice(),
         episodes => episodes,
     };
     let environment = Environment::prepare(binary, arguments.python)?;

@@ -26,7 +26,7 @@ use crate::blackbox::dataset::{Version, flip_byte};
 use crate::blackbox::record::{Effect, Event};
 use crate::blackbox::service::Service;
 
-const VERSION_BYTES: u64 = 6_000_011;
+pub const VERSION_BYTES: u64 = 6_000_011;
 
 /// Drains one holder, or at once both holders of a shared range. The drained holders are then lost.
 pub fn drain_holders(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
@@ -106,7 +106,7 @@ pub fn list_publishers<'a>(cluster: &'a Cluster) -> [&'a Service; 2] {
     [&cluster.lone_holder, &cluster.spare_holder]
 }
 
-fn list_nodes<'a>(cluster: &'a Cluster) -> Vec<&'a Service> {
+pub fn list_nodes<'a>(cluster: &'a Cluster) -> Vec<&'a Service> {
     cluster
         .holders
         .iter()
@@ -114,7 +114,7 @@ fn list_nodes<'a>(cluster: &'a Cluster) -> Vec<&'a Service> {
         .collect()
 }
 
-fn has_pinned_copy(node: &Service) -> bool {
+pub fn has_pinned_copy(node: &Service) -> bool {
     let paths = list_files(&node.get_data_directory().join("versions")).unwrap_or_default();
     paths
         .iter()
@@ -123,7 +123,7 @@ fn has_pinned_copy(node: &Service) -> bool {
 
 /// Calls `run` with a new version of which the publishers store `extents`. Any node can receive a
 /// pinned copy, so the random faults of holders, which erase disks, are suspended.
-fn run_with_extents(
+pub fn run_with_extents(
     cluster: &Cluster,
     extents: &[Range<u64>; 2],
     rng: &mut StdRng,
