@@ -18,7 +18,7 @@ No sequence was found that deletes the last copy.
 - Without the witnesses' checks, `a_lower_target_deletes_neither_requested_copies_nor_the_last_intact_one` fails. Without the outage limit, the test of an outage fails.
 - Unit tests now cover each condition of `ReleaseCopy`, a deletion that a check, a restart or another preparation voids, and one that a crash interrupts.
 - A mount and a stream, with and without an agent, read on while their repair copy was deleted, their publisher died, and the only copy moved to a third node and back.
-- The chaos episode `repair`. It is not among the default ones, because the number of those selects the episodes of CI.
+- The chaos episode `repair`: 10 episodes in 4 clusters without a violation. One run without the witnesses' checks passed too, since the survey also protects the last copy. It is not among the default ones, because the number of those selects the episodes of CI.
 - By reading only: a deposed leader, a restored catalog, a drain or replication during a deletion, shared files and volatile copies as witnesses, chains, and a seal that not all holders have announced.
 
 ## What remains
