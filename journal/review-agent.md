@@ -1,37 +1,33 @@
-# Review of the host agent
+# Review of the host agent, the data path and the mount's split reads
 
 ## What broke
 
-| Defect | Measured | Change | Test in `tests/faults/agent` |
-|---|---|---|---|
-| Arriving tasks replace the receiver every second. Each new watch trusted a dead holder for 3 s, and each new group began with an empty status | Reports after 42 to 44 s, when the arrivals had ended. Now 20 s | The watches of an agent share the end of their trust per holder, and a task keeps its last status | `arriving_tasks_delay_report.py` |
-| The check for removed versions used a call that only nodes could make, and ignored the refusal | A running client still read cached bytes 45 s after `cep rm` | Every role may get a segment's record, as with `GetRecords`. A refusal is logged | `agent_keeps_removed_version.py` |
-| The frame of a paused task kept its slabs, also after their eviction | 16 tasks added 127 MiB to a cache of 32 MiB. Now 20 MiB | The rest of a frame is copied after a write has blocked for 100 ms | `paused_tasks_exceed_cache_memory.py` |
-| Only a scheduler could end a credential | Without one, an expired credential went on reading the cache | The agent watches the expiry itself | `expired_credential_reads_cache.py` |
-| An agent that has never reached a leader refuses a connection after 2 s, and the client connected again for each direct read | 2 s per read | 30 s without the agent after such a refusal | `new_agent_delays_reads_without_leader.py` |
-| The delay that collects small frames also held up a stream whose window cannot fill one | 60 MiB with `--window 256KiB`: 18.4 s, and 5.4 s without an agent. Now 5.4 s | No delay below a window of 1 MiB | None; it is only speed |
-| A task that lost leaves while its last ones were sent could remain without a group | Found by reading, not reproduced | One lock for the test and the change | None |
+| Finding | Outcome |
+|---|---|
+| fuser negotiates `FUSE_ASYNC_DIO`, so the thread of an `io_submit` does not wait for its request. A reader that polled for the completion of 1 MiB hung, because the mount waited for it to sleep | The mount removes that capability. `large_vectored_read_of_mount_returns_short.py` |
+| `syscr` omits `io_submit`, so consecutive calls looked like one, and the reader got SIGBUS in place of `EIO` | No signal for the calls that `syscr` omits. The same script |
+| A `preadv` with 16 unaligned buffers returned 2,064,480 of 4,194,304 bytes: its requests have less than 255 pages of data | A request of more than 512 KiB may continue. The same script |
+| The mount collected a call's whole length, although the kernel reads at most 2 GiB (found by reading) | The length is truncated. That memory is still outside `--memory`, which the guide now says |
+| An agent watches only the holders of bytes that its cache lacks. Chaos seed 59 had two `BoundedSilence` violations: slow tasks completed from the cache 32 s after the loss of their holder. With the agent killed after 28 s, the report came after 40.2 s (40.1 s at 4cb6b50, 12.0 s if both die at once) | Open: `agent_cache_delays_report.py` |
 
-For the late report, pausing the replacements until one watch has matured would also work, but delays new tasks by 3 s. With shared
-trust, 50 tasks that arrived during 25 s all stayed with their agent, behind a holder of 500 kB/s and across a paused leader.
+Without `FUSE_ASYNC_DIO`, `io_submit` has one read in flight per thread, and one of more than 1020 KiB can return short. The alternative was to guess from `/proc` whether a
+running thread is about to sleep. io_uring was not tested.
+
+The open issue needs a decision. Either the agent's cache counts as a source, and the promise and the checker change, or the agent also watches the holders of cached bytes.
+A task must then report without leaving its agent, or it would fail although the cache can complete it.
 
 ## What held
 
-- Reports within 19 to 23 s for downloads, a blocked stream and Python reads, with a killed or paused holder and a killed or paused agent.
-  The downloads and the stream also with a paused leader.
-- 193 random strided downloads and streams of two versions through a cache of 32 MiB, with and without a directory, among killed and
-  paused tasks: all correct, and all from the agent.
-- Two clusters with the same version name on one host. Forked Python workers, also after the agent was killed.
-- Downloads complete without any scheduler, also if the receiver or the agent is replaced then.
-- Cancellation and SIGTERM while the agent is paused, and a rerun that is running when the agent continues.
-- A started agent keeps no pipe, lock or working directory of its client.
-- 800 tasks added 5 MB to the agent, and the last 600 of them 1.2 MB. Its descriptors did not grow.
+- Chaos with `--duration 150s --clusters 3 --episode-agent`: seeds 12, 59, 3112 and 3159 had no violation. The latest reports came after 20.5, 29.5, 23.1 and 27.7 s; the 29.5 s were not traced.
+  Of two more runs of seed 59, one had the violations above. In the other, four processes that were paused when the launching shell exited got SIGHUP.
+- Four rounds of 15 tasks that were killed, paused and killed, or paused and continued: the agent returned to 22 descriptors and no shared mapping each time.
+- Small requests beside a large one, with the holder killed or paused: reports after at most 19.6 s.
+- By reading: a buffer belongs to one connection, has only that task's bytes, and gets a slot back only after the task's last use. A slab is reused only when no block refers to it.
+- `--uncached` leaves no resident page of a file or a tree, and the bytes are right.
+- With 22 MB of code in huge pages, the executable was replaced by a rename under a running agent, and overwritten after its exit. Only the commands of `cep` ask for those pages, not the
+  libraries. A memory limit was not tested.
 
-## Fixed later
+## Not covered
 
-| Defect | Change | Test |
-|---|---|---|
-| A started agent was a child of its client, so a loop of `os.wait()` never ended | It forks again before its first thread. The Python launcher has none either | `test_started_agent_is_no_child_of_its_client` |
-| A client that was paused during a direct read kept the slabs of its replies | Replies are copies, and the reads go on while a write blocks | `paused_readers_exceed_cache_memory.py` |
-| `--download-limit` of the agent did not apply to direct reads | They count as one more receiver | `download_limit_applies_to_direct_reads` |
-| The check for removals took a lost version to exist if a restored catalog used its ID again | It compares the root of one cached segment. Wrong bytes were never possible, since a block is found only with its root. An ID has 24 random bits, so only a unit test reaches this | `a_version_is_removed_if_its_id_is_unknown_or_has_other_content` |
+The simulator counts a ping's time as path delay only in the two link scenarios. Counting it everywhere changed no event count in 100 seeds of each of `worker-cpu`, `shared-cpu` and `holder-cpu`,
+or in 3,000 random seeds. So that exception hides nothing there, and those seeds do not exercise the backoff. A real worker that is short of CPU time can be late in both round trips, and then backs off.
