@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::cache::CacheSize;
 use crate::epoch::{Epoch, EpochRefusal};
 use crate::log::UnixSeconds;
-use crate::replication::NodeEntry;
+use crate::replication::{NodeEntry, RunId};
 use crate::revocation::UnixMilliseconds;
+use crate::share::JobName;
 
 /// The most requests in one page of [`AdminCall::ListRequests`].
 pub const MAX_REQUESTS_PER_PAGE: usize = 4096;
@@ -28,6 +29,12 @@ pub const MAX_MAP_SLICES: usize = 256;
 pub const MAX_OVERVIEW_LOST_RANGES: usize = 16;
 /// The most characters in each field of a [`WorkerOrigin`].
 pub const MAX_ORIGIN_LENGTH: usize = 64;
+/// The most characters in [`RequestStatus::error`] and in [`CopyRunStatus::command`].
+pub const MAX_MESSAGE_LENGTH: usize = 512;
+/// The most entries in [`Overview::jobs`], and in [`Overview::copy_runs`].
+pub const MAX_OVERVIEW_JOBS: usize = 100;
+/// The interval of [`AdminCall::ReportCopyRun`].
+pub const COPY_RUN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The most ranges in [`LostCells::cells`].
 pub const MAX_LOST_RANGES_PER_PAGE: usize = 1 << 16;
 /// For this long, a new leader does not conclude that a node without a session is dead.
@@ -58,6 +65,13 @@ pub enum AdminCall {
     SetOrigin(RequestId, WorkerOrigin),
     /// Lists the registered nodes, with every drain that was started before the call.
     ListNodes,
+    /// Tells the leader the progress of a command. Needs the publisher or scheduler role.
+    ReportCopyRun(RunId, CopyRunStatus),
+}
+
+/// Returns the first [`MAX_MESSAGE_LENGTH`] characters of `message`.
+pub fn truncate_message(message: &str) -> String {
+    message.chars().take(MAX_MESSAGE_LENGTH).collect()
 }
 
 /// The reply to an [`AdminCall`].
@@ -183,6 +197,14 @@ pub struct Overview {
     pub oldest_requests: Vec<RequestStatus>,
     /// The requests of each state that ended last. Only a search lists those that are complete or cancelled.
     pub ended_requests: Vec<RequestStatus>,
+    /// The number of requests that match the search, if there is one.
+    pub match_count: Option<u64>,
+    /// The jobs with the most active requests, and then with the most requests. A search restricts them too.
+    pub jobs: Vec<JobStatus>,
+    /// The number of further jobs.
+    pub omitted_job_count: u64,
+    /// Only the leader has them.
+    pub copy_runs: Vec<CopyRunStatus>,
     pub total_progress: Option<TotalProgress>,
     /// The number of attached workers, including those that only relay.
     pub worker_session_count: Option<u64>,
@@ -222,18 +244,61 @@ impl Overview {
 
     /// Returns the nonzero request counts as text, for example `2 active, 5 complete`.
     pub fn describe_request_counts(&self) -> String {
-        let counts: Vec<String> = self
-            .request_counts
-            .iter()
-            .filter(|(_, count)| *count > 0)
-            .map(|(state, count)| format!("{count} {state}"))
-            .collect();
-        if counts.is_empty() {
-            "none".to_owned()
-        } else {
-            counts.join(", ")
-        }
+        describe_counts(&self.request_counts)
     }
+}
+
+fn describe_counts(request_counts: &[(RequestState, u64)]) -> String {
+    let counts: Vec<String> = request_counts
+        .iter()
+        .filter(|(_, count)| *count > 0)
+        .map(|(state, count)| format!("{count} {state}"))
+        .collect();
+    if counts.is_empty() {
+        "none".to_owned()
+    } else {
+        counts.join(", ")
+    }
+}
+
+/// The totals of the requests of one credential and one job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub owner: String,
+    /// Empty for the requests that name no job, or whose [`WorkerOrigin`] is unknown.
+    pub job: JobName,
+    /// The states that occur.
+    pub request_counts: Vec<(RequestState, u64)>,
+    /// The size of the active requests.
+    pub requested_bytes: u64,
+    /// Only the leader has it.
+    pub progress: Option<JobProgress>,
+}
+
+impl JobStatus {
+    /// Returns the request counts as text, for example `2 active, 5 complete`.
+    pub fn describe_request_counts(&self) -> String {
+        describe_counts(&self.request_counts)
+    }
+}
+
+/// The sum over the active requests of a job whose workers are attached.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct JobProgress {
+    pub held_bytes: u64,
+    pub download_bytes_per_s: u64,
+}
+
+/// A running `cep replicate`, `cep drain` or `cep scrub`, by its own account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyRunStatus {
+    /// The subcommand and its arguments.
+    pub command: String,
+    pub total_bytes: u64,
+    /// Those of `total_bytes` that need no more work, with an estimate for the running tasks.
+    pub verified_bytes: u64,
+    /// The size of the pinned copies that it has added.
+    pub copied_bytes: u64,
 }
 
 /// The sum over the active requests whose workers are attached.
@@ -253,6 +318,8 @@ pub struct WorkerOrigin {
     pub host: String,
     /// The Slurm job, as `JOB` or `ARRAY_TASK`.
     pub job_id: Option<String>,
+    /// The job whose share the request uses.
+    pub job: JobName,
 }
 
 /// A registered holder.
@@ -320,10 +387,22 @@ pub struct VersionStatus {
     pub map: Vec<MapSlice>,
     /// The first runs of bytes that no live holder serves.
     pub lost_ranges: Vec<FileRange>,
+    /// Known if `availability` is.
+    pub own_deficit: Option<Deficit>,
     /// The number of copies that automatic repair maintains.
     pub target_copy_count: Option<u32>,
     /// The bytes with fewer copies than that on live nodes.
     pub below_target_bytes: Option<u64>,
+}
+
+/// What is lacking of the bytes that a version has published itself. A sum over versions thus counts
+/// shared bytes once.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Deficit {
+    pub unavailable_bytes: u64,
+    /// The number of files with unavailable bytes.
+    pub lost_file_count: u64,
+    pub below_target_bytes: u64,
 }
 
 /// A range of offsets in one file.
@@ -396,6 +475,8 @@ pub struct RequestStatus {
     pub location: Option<Location>,
     /// Known to the replicas that have led while its worker was attached.
     pub origin: Option<WorkerOrigin>,
+    /// Why the worker has failed. Known to the replica that led at that time.
+    pub error: Option<String>,
 }
 
 impl RequestStatus {

@@ -19,5 +19,6 @@ pub mod replication;
 pub mod revocation;
 pub mod session;
 pub mod share;
+pub mod text;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_in_chunks, encode_into};

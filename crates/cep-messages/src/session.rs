@@ -132,6 +132,8 @@ pub enum Call {
         request: RequestId,
         peer: PeerId,
         outcome: Outcome,
+        /// The cause of [`Outcome::Failed`], for the operator. It is not replicated.
+        error: Option<String>,
     },
     Catalog(CatalogCall),
     Admin(AdminCall),
@@ -149,7 +151,7 @@ impl Call {
             Self::Register { .. }
             | Self::Reattach { .. }
             | Self::Finish { .. }
-            | Self::Admin(AdminCall::SetOrigin(..)) => 1,
+            | Self::Admin(AdminCall::SetOrigin(..) | AdminCall::ReportCopyRun(..)) => 1,
             Self::Catalog(_) | Self::Admin(_) => 16,
         }
     }

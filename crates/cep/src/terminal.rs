@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::fmt::Display;
 use std::os::fd::AsFd;
 
+use cep_messages::text::{escape_characters, is_bidi_control};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
@@ -42,18 +43,9 @@ pub fn is_writable(stream: impl AsFd) -> bool {
 
 /// Escapes control characters, so that a name chosen by another user cannot control the terminal.
 pub fn escape_controls(text: &str) -> Cow<'_, str> {
-    if !text.contains(char::is_control) {
-        return Cow::Borrowed(text);
-    }
-    let mut escaped = String::new();
-    for character in text.chars() {
-        if character.is_control() {
-            escaped.extend(character.escape_default());
-        } else {
-            escaped.push(character);
-        }
-    }
-    Cow::Owned(escaped)
+    escape_characters(text, |character| {
+        character.is_control() || is_bidi_control(character)
+    })
 }
 
 /// Formats a size with a decimal prefix, for example `1.50 MB`.

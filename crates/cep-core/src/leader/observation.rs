@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{Location, NodeId, PeerId, RequestId, VersionId};
-use cep_messages::admin::{Bottleneck, MAX_MAP_SLICES, NodeLoad, RequestProgress, TotalProgress};
+use cep_messages::admin::{
+    Bottleneck, JobProgress, MAX_MAP_SLICES, NodeLoad, RequestProgress, TotalProgress,
+};
 use cep_messages::cache::CacheSize;
 use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::session::Subject;
@@ -27,6 +29,8 @@ pub struct Observation {
     /// The waiting requests in each of up to [`MAX_MAP_SLICES`] equal runs of a version's cells.
     pub demand: BTreeMap<VersionId, Vec<u32>>,
     pub total_progress: TotalProgress,
+    /// In the order of the overview's jobs.
+    pub job_progress: Vec<JobProgress>,
     pub worker_session_count: u64,
     pub checksum_failure_count: u64,
 }
@@ -81,6 +85,22 @@ impl Leader {
             }
         }
         observation
+    }
+
+    /// Sums the progress of `requests`, each of which is given with its requested bytes.
+    pub fn sum_job_progress(&self, now: Duration, requests: &[(RequestId, u64)]) -> JobProgress {
+        let mut held_bytes = 0u64;
+        let peers = requests.iter().filter_map(|&(request, requested_bytes)| {
+            let peer = self.get_session(Subject::Request(request))?.peer;
+            let download = self.rates.get_download(peer)?;
+            held_bytes = held_bytes.saturating_add(download.held_bytes.min(requested_bytes));
+            Some(peer)
+        });
+        let download_bytes_per_s = self.rates.measure_download_rate(now, peers) as u64;
+        JobProgress {
+            held_bytes,
+            download_bytes_per_s,
+        }
     }
 
     /// Returns what each live holder has announced.

@@ -10,6 +10,7 @@ use cep_messages::admin::{
 };
 use cep_messages::dispatch::Holdings;
 use cep_messages::repair::MAX_COPY_COUNT;
+use itertools::Itertools;
 
 use super::segment_copies::{SegmentCopies, SegmentHolder};
 use super::shared_files::SharedFiles;
@@ -270,6 +271,22 @@ impl<'a> VersionCopies<'a> {
             }
         }
         lost
+    }
+
+    /// Returns the number of files with lost bytes. The segments of a file are consecutive.
+    pub fn count_lost_files(&self) -> u64 {
+        let runs = (self.runs.iter()).filter(|(cells, copies)| match copies {
+            Copies::Uniform(counts) => counts.is_lost(),
+            Copies::Partial(segment, copies) => {
+                let offsets = self
+                    .manifest
+                    .get_cell_range(*segment, cells.clone())
+                    .offsets;
+                copies.count_bytes(&copies.lost, offsets) > 0
+            }
+        });
+        let parts = runs.flat_map(|(cells, _)| iter_segment_parts(self.manifest, cells.clone()));
+        parts.map(|part| part.file).dedup().count() as u64
     }
 
     /// Returns the bounds of the first runs of lost bytes, split by file.

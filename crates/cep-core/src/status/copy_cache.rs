@@ -35,6 +35,7 @@ pub(super) struct CopySummary {
     /// Without the waiting requests.
     pub map: Vec<MapSlice>,
     pub lost_ranges: Vec<FileRange>,
+    pub lost_file_count: u64,
 }
 
 type SharedSummary = Arc<OnceLock<CopySummary>>;
@@ -190,6 +191,10 @@ fn summarize_copies(
         lost_ranges: match availability.unavailable_bytes {
             0 => Vec::new(),
             _ => copies.list_lost_ranges(),
+        },
+        lost_file_count: match availability.unavailable_bytes {
+            0 => 0,
+            _ => copies.count_lost_files(),
         },
         runs: entry.has_runs.then(|| copies.into_runs()),
     }

@@ -8,6 +8,8 @@ mod announcements;
 mod children;
 mod copies;
 mod copy_cache;
+mod copy_runs;
+mod jobs;
 mod requests;
 mod segment_copies;
 mod shared_files;
@@ -18,12 +20,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cep_layout::{CellId, RangeSet, RequestId, VersionId};
+use cep_layout::{CellId, RangeSet, VersionId};
 use cep_messages::admin::{
-    ATTACHMENT_PERIOD, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
+    ATTACHMENT_PERIOD, Deficit, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
     MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
 };
 use cep_messages::session::Subject;
+use itertools::Itertools;
 
 use crate::catalog::{SealedVersion, VersionView};
 use crate::leader::{Leader, Observation};
@@ -35,6 +38,8 @@ use announcements::iter_unannounced;
 use children::{ChainChildren, list_chains};
 use copy_cache::VersionCounts;
 pub use copy_cache::{CopyCache, CountingJob, list_changed_versions};
+pub use copy_runs::CopyRunTable;
+use jobs::{RequestSizes, sum_jobs};
 pub use requests::OriginTable;
 
 /// The part of the overview that every replica knows.
@@ -45,39 +50,42 @@ pub struct OverviewDraft {
     /// Those that the planner knows only as parts of a chain.
     chain_layers: BTreeSet<VersionId>,
     chains: BTreeMap<VersionId, ChainChildren>,
-    /// The ID and the requested bytes of every active request.
-    active_requests: Vec<(RequestId, u64)>,
+    active_requests: RequestSizes,
+    /// The active requests of each entry of `overview.jobs`.
+    job_requests: Vec<RequestSizes>,
     /// The leader's knowledge, and the copies of each of `sealed_versions`.
     observation: Option<(Observation, Vec<VersionCounts>)>,
 }
 
 impl OverviewDraft {
     /// Copies what the overview needs from `state`. Its lists have only the requests that match
-    /// `search`, and then also those that are complete or cancelled.
+    /// each word of `search`, and then also those that are complete or cancelled.
     pub fn new(state: &ClusterState, origins: &OriginTable, search: &str) -> Self {
-        let search = search.trim().to_lowercase();
+        let search = search.to_lowercase();
+        let words = Vec::from_iter(search.split_whitespace().unique());
         let request_counts = RequestState::ALL.map(|kind| (kind, state.requests.count_state(kind)));
+        let matches = RequestState::ALL.map(|kind| {
+            let records = state.requests.iter_state(kind);
+            Vec::from_iter(records.filter(|record| origins.is_match(record, &words)))
+        });
         let is_listed = |kind: &RequestState| match kind {
             RequestState::Active => false,
-            RequestState::Complete | RequestState::Cancelled => !search.is_empty(),
+            RequestState::Complete | RequestState::Cancelled => !words.is_empty(),
             _ => true,
         };
         let list_latest = |kind| {
-            let records = state.requests.iter_state(kind).rev();
-            let matches = records.filter(|record| origins.is_match(record, &search));
-            matches.take(MAX_OVERVIEW_REQUESTS)
+            matches[kind as usize]
+                .iter()
+                .rev()
+                .take(MAX_OVERVIEW_REQUESTS)
         };
         let listed_states = RequestState::ALL.into_iter().filter(is_listed);
         let mut ended: Vec<_> = listed_states.flat_map(list_latest).collect();
         ended.sort_unstable_by_key(|record| Reverse((record.ended_at, record.peer)));
-        let list_matches = |records: Vec<&RequestRecord>| {
-            let matches = records
-                .into_iter()
-                .filter(|record| origins.is_match(record, &search));
-            let rows = matches.map(|record| origins.describe_request(record));
-            rows.take(MAX_OVERVIEW_REQUESTS).collect()
-        };
-        let active: Vec<_> = state.requests.iter_active().collect();
+        let active_matches = &matches[RequestState::Active as usize];
+        let oldest = active_matches.iter().take(MAX_OVERVIEW_REQUESTS);
+        let (jobs, omitted_job_count) = sum_jobs(matches.iter().flatten().copied(), origins);
+        let (jobs, job_requests) = jobs.into_iter().unzip();
         let nodes = state.nodes.iter().map(|(id, record)| NodeStatus {
             id,
             name: record.name.clone(),
@@ -90,16 +98,24 @@ impl OverviewDraft {
             location: None,
         });
         let mut nodes: Vec<_> = nodes.collect();
-        nodes.sort_by(|left, right| left.name.cmp(&right.name));
+        nodes.sort_by_cached_key(|node| pad_numbers(&node.name));
         let (versions, sealed_versions) = select_versions(state);
         let get_size =
-            |record: &&RequestRecord| (record.registration.request, record.requested_bytes);
-        let active_requests = active.iter().map(get_size).collect();
+            |record: &RequestRecord| (record.registration.request, record.requested_bytes);
+        let active_requests = match words.is_empty() {
+            true => active_matches.iter().copied().map(get_size).collect(),
+            false => state.requests.iter_active().map(get_size).collect(),
+        };
         let overview = Overview {
             nodes,
             versions,
             request_counts: request_counts.to_vec(),
-            oldest_requests: list_matches(active),
+            match_count: (!words.is_empty()).then(|| matches.iter().flatten().count() as u64),
+            jobs,
+            omitted_job_count,
+            oldest_requests: oldest
+                .map(|record| origins.describe_request(record))
+                .collect(),
             ended_requests: ended
                 .into_iter()
                 .map(|record| origins.describe_request(record))
@@ -117,6 +133,7 @@ impl OverviewDraft {
             chains: list_chains(&state.catalog),
             sealed_versions,
             active_requests,
+            job_requests,
             observation: None,
         }
     }
@@ -136,7 +153,11 @@ impl OverviewDraft {
             .map(|version| version.id);
         let (requests, versions): (Vec<_>, Vec<_>) = (requests.collect(), versions.collect());
         let active_requests = std::mem::take(&mut self.active_requests);
+        let job_requests = std::mem::take(&mut self.job_requests);
         move |leader, now| Observation {
+            job_progress: (job_requests.iter())
+                .map(|requests| leader.sum_job_progress(now, requests))
+                .collect(),
             total_progress: leader.sum_progress(now, &active_requests),
             ..leader.observe(now, &requests, &versions)
         }
@@ -166,6 +187,9 @@ impl OverviewDraft {
         overview.worker_session_count = Some(observation.worker_session_count);
         overview.checksum_failure_count = Some(observation.checksum_failure_count);
         overview.total_progress = Some(observation.total_progress);
+        for (job, &progress) in overview.jobs.iter_mut().zip(&observation.job_progress) {
+            job.progress = Some(progress);
+        }
         let find_location = |subject| observation.locations.get(&subject).cloned();
         let sealed_ids = sealed_versions.iter().map(|sealed| sealed.info.id);
         let sealed_ids: BTreeSet<_> = sealed_ids.collect();
@@ -199,6 +223,12 @@ impl OverviewDraft {
             version.below_target_bytes =
                 (version.target_copy_count).map(|count| totals.scarce_bytes[count as usize - 1]);
             version.lost_ranges.clone_from(&summary.lost_ranges);
+            version.own_deficit = Some(Deficit {
+                unavailable_bytes: summary.totals.availability.unavailable_bytes,
+                lost_file_count: summary.lost_file_count,
+                below_target_bytes: (version.target_copy_count)
+                    .map_or(0, |count| summary.totals.scarce_bytes[count as usize - 1]),
+            });
             if let Some(demand) = observation.demand.get(&version.id) {
                 version.map.clone_from(&summary.map);
                 let has_own_cells = !self.chain_layers.contains(&version.id);
@@ -241,6 +271,16 @@ pub fn list_lost_cells(
     }
 }
 
+/// Pads each number in `name` with zeros, so that `node-2` sorts before `node-10`.
+fn pad_numbers(name: &str) -> String {
+    let mut padded = String::new();
+    for (is_number, characters) in &name.chars().chunk_by(char::is_ascii_digit) {
+        let width = if is_number { 20 } else { 0 };
+        padded += &format!("{:0>width$}", String::from_iter(characters));
+    }
+    padded
+}
+
 /// Returns the layers with the most active requests first, and then the newest.
 fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersion>) {
     let mut versions: Vec<_> = state
@@ -270,6 +310,7 @@ fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersi
                 availability: None,
                 map: Vec::new(),
                 lost_ranges: Vec::new(),
+                own_deficit: None,
                 target_copy_count: (state.catalog.get_repair_state())
                     .get_settings(sealed.info.name.get_dataset())
                     .copy_count,

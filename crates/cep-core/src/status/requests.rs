@@ -1,15 +1,20 @@
 //! Describes and searches the rows of the request table.
 
-use cep_layout::RequestId;
-use cep_messages::admin::{MAX_ORIGIN_LENGTH, RequestStatus, WorkerOrigin};
+use cep_layout::{PeerId, RequestId};
+use cep_messages::admin::{
+    MAX_ORIGIN_LENGTH, RequestState, RequestStatus, WorkerOrigin, truncate_message,
+};
+use cep_messages::share::JobName;
 use rustc_hash::FxHashMap;
 
 use crate::requests::{RequestRecord, RequestTable};
 
-/// The origins that workers have stated to this replica. They are not replicated.
+/// The origins and errors that workers have stated to this replica. They are not replicated.
 #[derive(Default)]
 pub struct OriginTable {
     origins: FxHashMap<RequestId, WorkerOrigin>,
+    /// The error of the latest incarnation of each request that has failed.
+    errors: FxHashMap<RequestId, (PeerId, String)>,
     /// The size at which the entries of dropped requests are next removed.
     pruning_size: usize,
 }
@@ -29,16 +34,38 @@ impl OriginTable {
         {
             return;
         }
-        if self.origins.len() >= self.pruning_size {
-            self.origins.retain(|&id, _| requests.get(id).is_some());
-            self.pruning_size = 2 * self.origins.len();
-        }
+        self.prune_entries(requests);
         let truncate = |text: &String| text.chars().take(MAX_ORIGIN_LENGTH).collect();
         let origin = WorkerOrigin {
             host: truncate(&origin.host),
             job_id: origin.job_id.as_ref().map(truncate),
+            job: origin.job.clone(),
         };
         self.origins.insert(request, origin);
+    }
+
+    /// Records `error`, truncated, if `request` belongs to `caller` and its latest incarnation is `peer`.
+    pub fn insert_error(
+        &mut self,
+        requests: &RequestTable,
+        caller: &str,
+        request: RequestId,
+        peer: PeerId,
+        error: &str,
+    ) {
+        let record = requests.get(request);
+        if record.is_some_and(|record| record.owner == caller && record.peer == peer) {
+            self.prune_entries(requests);
+            self.errors.insert(request, (peer, truncate_message(error)));
+        }
+    }
+
+    fn prune_entries(&mut self, requests: &RequestTable) {
+        if self.origins.len() + self.errors.len() >= self.pruning_size {
+            self.origins.retain(|&id, _| requests.get(id).is_some());
+            self.errors.retain(|&id, _| requests.get(id).is_some());
+            self.pruning_size = 2 * (self.origins.len() + self.errors.len());
+        }
     }
 
     /// Returns the row of `record`, without progress.
@@ -54,15 +81,32 @@ impl OriginTable {
             progress: None,
             location: None,
             origin: self.origins.get(&record.registration.request).cloned(),
+            error: self.get_error(record).map(str::to_owned),
         }
     }
 
-    /// Returns whether the ID, owner, version, state, host or job of `record` contains `search`,
-    /// which is in lower case.
-    pub(super) fn is_match(&self, record: &RequestRecord, search: &str) -> bool {
-        search.is_empty() || {
+    /// Returns the job of `request`, if it is known and has a name.
+    pub(super) fn get_job(&self, request: RequestId) -> Option<&JobName> {
+        let job = &self.origins.get(&request)?.job;
+        (!job.as_str().is_empty()).then_some(job)
+    }
+
+    fn get_error(&self, record: &RequestRecord) -> Option<&str> {
+        if record.state != RequestState::Failed {
+            return None;
+        }
+        let (peer, error) = self.errors.get(&record.registration.request)?;
+        (*peer == record.peer).then_some(error)
+    }
+
+    /// Returns whether each of `words`, which are in lower case, occurs in the ID, owner, version, state,
+    /// host, job or error of `record`.
+    pub(super) fn is_match(&self, record: &RequestRecord, words: &[&str]) -> bool {
+        words.is_empty() || {
             let row = self.describe_request(record);
             let (host, job_id) = row.get_host_and_job();
+            let job = self.get_job(row.id).map_or("", JobName::as_str);
+            let error = row.error.as_deref().unwrap_or_default();
             let RequestStatus {
                 id,
                 owner,
@@ -70,8 +114,9 @@ impl OriginTable {
                 state,
                 ..
             } = &row;
-            let text = format!("{id} {owner} {version} {state} {host} {job_id}");
-            text.to_lowercase().contains(search)
+            let text = format!("{id} {owner} {version} {state} {host} {job_id} {job} {error}");
+            let text = text.to_lowercase();
+            words.iter().all(|word| text.contains(word))
         }
     }
 }

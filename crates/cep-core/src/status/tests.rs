@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cep_layout::{Extent, GROUP_BYTES, Manifest, ManifestBuilder, NodeId, Pattern, RangeSet};
+use cep_layout::{
+    Extent, GROUP_BYTES, Manifest, ManifestBuilder, NodeId, Pattern, RangeSet, RequestId,
+};
 use cep_messages::admin::{Availability, MAX_OVERVIEW_LOST_RANGES, MAX_OVERVIEW_VERSIONS};
 use cep_messages::dispatch::Holdings;
 use cep_messages::log::RequestCommand;
@@ -494,7 +496,7 @@ fn search_finds_requests_beyond_the_first_page_and_only_an_owner_sets_an_origin(
     let owner = &requests.get(RequestId(1)).unwrap().owner;
     let origin = cep_messages::admin::WorkerOrigin {
         host: "Rack7".to_owned(),
-        job_id: None,
+        ..Default::default()
     };
     for (caller, request) in [(owner.as_str(), 250), (owner, 300), ("other", 260)] {
         origins.insert(requests, caller, RequestId(request), &origin);
@@ -505,6 +507,40 @@ fn search_finds_requests_beyond_the_first_page_and_only_an_owner_sets_an_origin(
     let lists = [overview.oldest_requests, overview.ended_requests];
     let ids = lists.map(|rows| rows.iter().map(|row| row.id.0).collect::<Vec<_>>());
     assert_eq!(ids, [[250], [300]]);
+}
+
+#[test]
+fn error_belongs_to_one_incarnation_of_the_owner_and_is_truncated() {
+    let (mut fixture, mut origins) = (StateFixture::new(), OriginTable::default());
+    let request = RequestId(1);
+    let (owner, outcome) = (OWNER.to_owned(), Outcome::Failed);
+    let peer = fixture.register(1, 1).unwrap();
+    let requests = &fixture.state.requests;
+    origins.insert_error(requests, OWNER, request, peer, &"é".repeat(600));
+    origins.insert_error(requests, "other", request, peer, "foreign");
+    origins.insert_error(requests, OWNER, request, cep_layout::PeerId(0), "late");
+    assert_eq!(
+        origins
+            .describe_request(requests.get(request).unwrap())
+            .error,
+        None
+    );
+
+    let command = RequestCommand::Finish {
+        owner,
+        request,
+        peer,
+        outcome,
+    };
+    fixture.apply_request(command).unwrap();
+
+    let mut record = fixture.state.requests.get(request).unwrap().clone();
+    assert_eq!(
+        origins.describe_request(&record).error,
+        Some("é".repeat(512))
+    );
+    record.peer.0 += 1;
+    assert_eq!(origins.describe_request(&record).error, None);
 }
 
 #[test]

@@ -30,7 +30,7 @@ use tokio::time::{Instant, sleep};
 use super::leases::apply_renewals;
 use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
-use super::{Outcome, Progress, list_batches, list_nodes};
+use super::{Outcome, Progress, list_batches, list_nodes, report_progress};
 
 /// The batches in progress. Each has one call, and a connection executes at most 64.
 const CONCURRENT_BATCH_COUNT: usize = 48;
@@ -130,6 +130,8 @@ enum Step {
 pub(super) struct Job<'a> {
     client: &'a SchedulerClient,
     goal: Goal,
+    /// The subcommand and its arguments, for the status.
+    command: String,
     run: RunId,
     progress: &'a Mutex<Progress>,
     nodes: Mutex<Arc<NodeEntries>>,
@@ -140,11 +142,13 @@ impl<'a> Job<'a> {
     pub(super) fn new(
         client: &'a SchedulerClient,
         goal: Goal,
+        command: String,
         progress: &'a Mutex<Progress>,
     ) -> Self {
         Self {
             client,
             goal,
+            command,
             run: rand::random(),
             progress,
             nodes: Mutex::default(),
@@ -154,6 +158,17 @@ impl<'a> Job<'a> {
 
     /// Works on the segments of the layers `versions` that the version `used_by` uses, or that any does.
     pub(super) async fn run(
+        &self,
+        versions: &[VersionInfo],
+        used_by: Option<VersionId>,
+    ) -> Result<Outcome, Error> {
+        tokio::select! {
+            result = self.reach_goal(versions, used_by) => result,
+            never = report_progress(self.client, self.run, &self.command, self.progress) => match never {},
+        }
+    }
+
+    async fn reach_goal(
         &self,
         versions: &[VersionInfo],
         used_by: Option<VersionId>,

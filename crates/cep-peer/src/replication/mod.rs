@@ -11,13 +11,14 @@ mod retries;
 mod unrecorded;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 
 use cep_core::replication::NodeEntries;
 use cep_layout::{NodeId, RangeSet, VersionId, VersionName};
-use cep_messages::admin::{AdminCall, AdminReply};
+use cep_messages::admin::{AdminCall, AdminReply, COPY_RUN_REPORT_INTERVAL, CopyRunStatus};
 use cep_messages::catalog::CatalogReply;
 use cep_messages::repair::{DatasetSettings, SettingsChange};
-use cep_messages::replication::{RangeSummary, ReplicationCall, SegmentBatch};
+use cep_messages::replication::{RangeSummary, ReplicationCall, RunId, SegmentBatch};
 use cep_session::catalog::call_catalog;
 use cep_session::{Error, ErrorKind, SchedulerClient, catalog, describe_wrong_reply};
 use itertools::Itertools;
@@ -68,9 +69,14 @@ pub async fn drain_node(
     progress: &Mutex<Progress>,
 ) -> Result<Outcome, Error> {
     let drain = call_catalog!(client, ReplicationCall::StartDrain(node).into() => Draining);
-    Job::new(client, Goal::Drain { node, drain }, progress)
-        .run(&catalog::list_layers(client, None).await?, None)
-        .await
+    Job::new(
+        client,
+        Goal::Drain { node, drain },
+        format!("drain {node}"),
+        progress,
+    )
+    .run(&catalog::list_layers(client, None).await?, None)
+    .await
 }
 
 /// Ends the draining state of `node`. The copies that its drain has made stay.
@@ -113,7 +119,8 @@ pub async fn replicate_layers(
             "--copies {copy_count} exceeds the number of nodes that are not draining, which is {node_count}"
         )));
     }
-    Job::new(client, Goal::Replicate { copy_count }, progress)
+    let command = format!("replicate {name} --copies {copy_count}");
+    Job::new(client, Goal::Replicate { copy_count }, command, progress)
         .run(&layers, Some(version))
         .await
 }
@@ -125,7 +132,7 @@ pub async fn scrub_version(
     progress: &Mutex<Progress>,
 ) -> Result<Outcome, Error> {
     let version = resolve_as_operator(client, name).await?;
-    Job::new(client, Goal::Scrub, progress)
+    Job::new(client, Goal::Scrub, format!("scrub {name}"), progress)
         .run(
             &catalog::list_layers(client, Some(version)).await?,
             Some(version),
@@ -171,6 +178,29 @@ async fn describe_groups(
 ) -> Result<RangeSummary, Error> {
     let call = ReplicationCall::DescribeGroups { version, keys };
     Ok(call_catalog!(client, call.into() => Ranges))
+}
+
+/// Sends `progress` to the leader periodically. Only the status needs it, so errors are ignored.
+async fn report_progress(
+    client: &SchedulerClient,
+    run: RunId,
+    command: &str,
+    progress: &Mutex<Progress>,
+) -> Infallible {
+    loop {
+        tokio::time::sleep(COPY_RUN_REPORT_INTERVAL).await;
+        let current = *progress.lock();
+        let status = CopyRunStatus {
+            command: command.to_owned(),
+            total_bytes: current.total_bytes,
+            verified_bytes: (current.completed_bytes + current.in_flight_bytes)
+                .min(current.total_bytes),
+            copied_bytes: current.copied_bytes,
+        };
+        let _ = client
+            .call_admin(AdminCall::ReportCopyRun(run, status))
+            .await;
+    }
 }
 
 async fn list_nodes(client: &SchedulerClient) -> Result<NodeEntries, Error> {

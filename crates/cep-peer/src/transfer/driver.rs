@@ -106,9 +106,10 @@ struct Driver {
 }
 
 /// Why a caller stops a transfer.
-#[derive(Clone, Copy)]
 pub(super) enum StopReason {
     Interruption,
+    /// An interruption whose cause the caller knows.
+    Failure(Error),
     /// The consumer of a stream needs no further bytes.
     Cancellation,
 }
@@ -196,7 +197,7 @@ fn describe_interruption() -> Error {
 
 impl Driver {
     async fn run(mut self, deadline: Duration, mut stop: oneshot::Receiver<StopReason>) -> Summary {
-        let (result, stop_reason) = match self.download(deadline, &mut stop).await {
+        let (result, mut stop_reason) = match self.download(deadline, &mut stop).await {
             Ok(result) => (result, None),
             Err(reason) => (Err(describe_interruption()), Some(reason)),
         };
@@ -212,11 +213,13 @@ impl Driver {
             let _ = timeout(OUTCOME_TIMEOUT, self.wait_for_registration()).await;
         }
         let outcome = match self.summary.error.as_ref().map(Error::kind) {
-            None if self.is_stream() => match self.wait_for_consumer(&mut stop).await {
-                // The leader has ended the request.
-                _ if self.summary.error.is_some() => return self.summary,
-                outcome => outcome,
-            },
+            None if self.is_stream() => {
+                match self.wait_for_consumer(&mut stop, &mut stop_reason).await {
+                    // The leader has ended the request.
+                    _ if self.summary.error.is_some() => return self.summary,
+                    outcome => outcome,
+                }
+            }
             None => Outcome::Complete,
             Some(ErrorKind::Unavailable) => Outcome::Unavailable,
             Some(ErrorKind::Other) => Outcome::Failed,
@@ -226,6 +229,13 @@ impl Driver {
             },
             Some(_) => return self.summary,
         };
+        let error = match (&self.summary.error, &stop_reason) {
+            (_, Some(StopReason::Failure(error))) | (Some(error), _) => Some(error),
+            _ => None,
+        };
+        if let Some(error) = error.filter(|_| outcome == Outcome::Failed) {
+            self.attachment.session.set_error(error);
+        }
         let commit = tokio::spawn(self.attachment.session.finish(outcome));
         if outcome == Outcome::Complete && !stop.is_terminated() {
             self.relay(stop).await;
@@ -727,8 +737,13 @@ impl Driver {
         }
     }
 
-    /// Returns the outcome of a stream that has received every byte, and relays meanwhile.
-    async fn wait_for_consumer(&mut self, stop: &mut oneshot::Receiver<StopReason>) -> Outcome {
+    /// Returns the outcome of a stream that has received every byte, and relays meanwhile. Sets
+    /// `stop_reason` if `stop` ends the wait.
+    async fn wait_for_consumer(
+        &mut self,
+        stop: &mut oneshot::Receiver<StopReason>,
+        stop_reason: &mut Option<StopReason>,
+    ) -> Outcome {
         let receiver = self.attachment.receiver.clone();
         loop {
             tokio::select! {
@@ -736,9 +751,10 @@ impl Driver {
                 () = receiver.stream_consumed.notified() => return Outcome::Complete,
                 reason = &mut *stop => {
                     let is_taken = receiver.inspect(Worker::get_readable_offsets).is_empty();
-                    return match reason {
-                        Ok(StopReason::Cancellation) if is_taken => Outcome::Complete,
-                        Ok(StopReason::Cancellation) => Outcome::Cancelled,
+                    *stop_reason = reason.ok();
+                    return match stop_reason {
+                        Some(StopReason::Cancellation) if is_taken => Outcome::Complete,
+                        Some(StopReason::Cancellation) => Outcome::Cancelled,
                         // The reader may have ended since it was polled.
                         _ if receiver.stream_consumed.notified().now_or_never().is_some() => Outcome::Complete,
                         _ => Outcome::Failed,

@@ -266,6 +266,15 @@ impl Transfer {
         self.stop_task(driver::StopReason::Interruption).await
     }
 
+    /// Like [`Self::shutdown`]. If the request is then recorded as failed, operators see `cause`.
+    pub async fn shutdown_with_cause(self, cause: Option<Error>) -> Summary {
+        let reason = cause.map_or(
+            driver::StopReason::Interruption,
+            driver::StopReason::Failure,
+        );
+        self.stop_task(reason).await
+    }
+
     /// Like [`Self::shutdown`], but records an incomplete stream as cancelled instead of failed.
     pub(crate) async fn cancel(self) -> Summary {
         self.stop_task(driver::StopReason::Cancellation).await

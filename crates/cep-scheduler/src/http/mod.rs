@@ -5,6 +5,7 @@
 mod connections;
 mod metrics;
 mod page;
+mod page_copies;
 mod page_requests;
 mod page_versions;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use cep_messages::admin::{ReplicaState, SchedulerStatus};
+use cep_messages::text::{escape_characters, is_bidi_control};
 use tokio::net::TcpListener;
 
 use self::connections::RecentConnections;
@@ -89,7 +91,9 @@ async fn check_host(State(listen_ip): State<IpAddr>, request: Request, next: Nex
 
 fn respond_with_page(status: &SchedulerStatus) -> Response {
     let headers = [(header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)];
-    (headers, Html(page::render_page(status).into_string())).into_response()
+    let page = page::render_page(status).into_string();
+    let page = escape_characters(&page, is_bidi_control).into_owned();
+    (headers, Html(page)).into_response()
 }
 
 fn respond_with_metrics(status: &SchedulerStatus) -> Response {

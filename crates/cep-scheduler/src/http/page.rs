@@ -4,6 +4,7 @@ use cep_messages::admin::{Overview, ReplicaState, ReplicaStatus, SchedulerStatus
 use indicatif::DecimalBytes;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use super::page_copies::{render_alerts, render_copy_progress};
 use super::page_requests::{render_requests, render_total_progress};
 use super::page_versions::render_version;
 
@@ -30,7 +31,9 @@ pub fn render_page(status: &SchedulerStatus) -> Markup {
                 p #updated {}
                 section #cluster data-refresh {
                     (render_banner(status))
+                    (render_alerts(overview))
                     @if let Some(total) = overview.total_progress { (render_total_progress(total)) }
+                    (render_copy_progress(overview))
                     @if overview.is_known() {
                         h2 { "Versions" }
                         @for version in overview.iter_listed_versions() { (render_version(version)) }
@@ -40,10 +43,11 @@ pub fn render_page(status: &SchedulerStatus) -> Markup {
                         p.note { "Versions, nodes and requests are unknown until this replica has caught up with a leader." }
                     }
                 }
-                form {
+                // The fragment keeps the results in view.
+                form #request-search action="#request-search" {
                     h2 { "Requests" }
                     input type="search" name="search" aria-label="Search requests"
-                        placeholder="ID, owner, host, job, version or state";
+                        placeholder="ID, owner, host, job, version, state or error";
                 }
                 section #requests data-refresh { @if overview.is_known() { (render_requests(overview)) } }
             }
@@ -74,16 +78,18 @@ fn render_banner(SchedulerStatus { replica, overview }: &SchedulerStatus) -> Mar
     html! {
         @match (replica.state, leader) {
             (ReplicaState::Leader, _) => @if overview.total_progress.is_none() {
-                p.banner { "The planner has not answered in time, so load, demand and progress are missing." }
+                p.banner { "The planner has not answered in time, so load, demand, progress and lost bytes are missing." }
             },
             (ReplicaState::Recovering, _) => p.banner {
                 "This replica is recovering. It waits for " (replica.describe_wait()) "."
             },
             (_, Some(leader)) => p.banner {
-                "Only the leader, " a href=[&leader.status_page] { (leader.name) } ", knows load, demand and progress."
+                "Only the leader, " a href=[&leader.status_page] { (leader.name) } ", knows load, demand, progress, "
+                "and whether bytes are lost or below their repair target."
             },
             (_, None) => p.banner {
-                "This replica knows no leader, so its data may be old. Without one, transfers continue and new requests wait."
+                "This replica knows no leader, so its data may be old, and it cannot tell whether bytes are lost. "
+                "Without a leader, transfers continue and new requests wait."
             },
         }
     }

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use cep_messages::admin::{
-    MAX_OVERVIEW_REQUESTS, Overview, RequestState, RequestStatus, TotalProgress,
+    JobStatus, MAX_OVERVIEW_REQUESTS, Overview, RequestState, RequestStatus, TotalProgress,
 };
 use indicatif::{DecimalBytes, HumanDuration};
 use maud::{Markup, html};
@@ -43,6 +43,20 @@ pub(super) fn render_requests(overview: &Overview) -> Markup {
     };
     html! {
         p.note { (overview.describe_request_counts()) }
+        @match overview.match_count {
+            Some(0) => p.banner { "No request matches all words of the search." },
+            Some(count) => p { "Matches of the search: " (count) },
+            None => {},
+        }
+        @if !overview.jobs.is_empty() {
+            table {
+                tr { th { "Owner" } th { "Job" } th { "Requests" } th { "Size of active" } th colspan="3" { "Progress" } }
+                @for job in &overview.jobs { (render_job(job)) }
+            }
+        }
+        @if overview.omitted_job_count > 0 {
+            p.note { "Smaller jobs that only a search shows: " (overview.omitted_job_count) }
+        }
         @if RequestState::ALL.into_iter().any(is_at_limit) {
             p.banner {
                 "At most " (MAX_OVERVIEW_REQUESTS) " requests of each state are shown. "
@@ -57,8 +71,26 @@ pub(super) fn render_requests(overview: &Overview) -> Markup {
         }
         @if !overview.ended_requests.is_empty() {
             table {
-                tr { (render_column_names("Ended last")) th { "State" } th { "Ended" } }
+                tr { (render_column_names("Ended last")) th { "State" } th { "Ended" } th { "Error" } }
                 @for request in &overview.ended_requests { (render_ended_request(request)) }
+            }
+        }
+    }
+}
+
+fn render_job(job: &JobStatus) -> Markup {
+    html! {
+        tr {
+            td { (job.owner) }
+            td { (job.job) }
+            td { (job.describe_request_counts()) }
+            td { @if job.requested_bytes > 0 { (DecimalBytes(job.requested_bytes)) } }
+            @if let Some(progress) = job.progress.filter(|_| job.requested_bytes > 0) {
+                td { (render_bar(get_percent(progress.held_bytes, job.requested_bytes))) }
+                td { (DecimalBytes(progress.held_bytes)) }
+                td { (DecimalBytes(progress.download_bytes_per_s)) "/s" }
+            } @else {
+                td colspan="3" {}
             }
         }
     }
@@ -103,6 +135,7 @@ fn render_ended_request(request: &RequestStatus) -> Markup {
             (render_columns(request))
             td { (request.state) }
             td { (HumanDuration(ended_at.elapsed().unwrap_or_default())) " ago" }
+            td.text { @if let Some(error) = &request.error { (error) } }
         }
     }
 }

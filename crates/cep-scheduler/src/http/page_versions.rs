@@ -5,6 +5,7 @@ use indicatif::DecimalBytes;
 use maud::{Markup, html};
 
 use super::page::get_percent;
+use super::page_copies::format_file_count;
 
 const MAX_FILE_LABELS: usize = 16;
 /// The CSS class and the legend of a slice, indexed by its number of live replicas.
@@ -17,7 +18,7 @@ const REPLICA_LEVELS: [(&str, &str); 4] = [
 
 pub(super) fn render_version(version: &VersionStatus) -> Markup {
     html! {
-        h3 {
+        h3 id={ "version-" (version.id) } {
             (version.name) " "
             span.note {
                 (DecimalBytes(version.byte_count))
@@ -29,6 +30,12 @@ pub(super) fn render_version(version: &VersionStatus) -> Markup {
                     ", " (DecimalBytes(bytes.single_copy_bytes)) " with one copy, "
                     span.alert[bytes.unavailable_bytes > 0] {
                         (DecimalBytes(bytes.unavailable_bytes)) " with none"
+                        @if let Some(count @ 1..) = version.own_deficit.map(|it| it.lost_file_count) {
+                            " (" (format_file_count(count)) " of its own)"
+                        }
+                    }
+                    @if let (Some(count @ 1..), Some(target)) = (version.below_target_bytes, version.target_copy_count) {
+                        ", " span.alert { (DecimalBytes(count)) " below the target of " (target) }
                     }
                     @for (byte_count, text) in bytes.iter_warnings() {
                         ", " span.alert { (DecimalBytes(byte_count)) " " (text) }
@@ -100,7 +107,7 @@ fn render_lost_ranges(ranges: &[FileRange]) -> Markup {
                     " " code { (file) } " bytes " (offsets.start) "–" (offsets.end) ";"
                 }
                 @if ranges.len() == MAX_OVERVIEW_LOST_RANGES {
-                    " " code { "cep get --dry-run" } " lists all."
+                    " " code { "cep get NAME@VERSION --dry-run --json" } " lists all."
                 }
             }
         }

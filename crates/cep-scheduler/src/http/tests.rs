@@ -2,7 +2,7 @@
 
 use cep_layout::{NodeId, VersionId};
 use cep_messages::admin::{
-    Availability, FileRange, MapSlice, NodeStatus, Overview, ReplicaStatus, RequestState,
+    Availability, Deficit, FileRange, MapSlice, NodeStatus, Overview, ReplicaStatus, RequestState,
     VersionStatus,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -37,6 +37,11 @@ fn build_status(state: ReplicaState) -> SchedulerStatus {
             single_copy_bytes: 5,
             unavailable_bytes: 7,
             ..Availability::default()
+        }),
+        own_deficit: is_leader.then_some(Deficit {
+            unavailable_bytes: 7,
+            lost_file_count: 1,
+            below_target_bytes: 100,
         }),
         lost_ranges: vec![FileRange {
             file: MARKUP_NAME.to_owned(),
@@ -116,6 +121,35 @@ fn leader_without_an_observation_says_that_its_planner_is_late() {
     assert!(has_banner(&status));
     status.overview.total_progress = Some(Default::default());
     assert!(!has_banner(&status));
+}
+
+#[test]
+fn page_sums_the_losses_of_all_versions_and_shows_the_state_of_repair() {
+    let mut status = build_status(ReplicaState::Leader);
+    let overview = &mut status.overview;
+    overview.versions[0].target_copy_count = Some(2);
+    overview.versions[0].below_target_bytes = Some(100);
+    overview.versions = vec![overview.versions[0].clone(); 11];
+    // A child that has inherited all of its bytes adds nothing to the sums.
+    overview.versions[0].byte_count = 0;
+    overview.versions[0].own_deficit = Some(Deficit::default());
+    overview.repair = Some(cep_messages::repair::RepairStatus {
+        copied_bytes: 30,
+        deleted_bytes: 20,
+        suspended_node_count: 3,
+    });
+
+    let page = page::render_page(&status).into_string();
+
+    let (summary, _) = page.split_once("<h2>Versions").unwrap();
+    for fragment in [
+        "70 B have no live copy, in 10 files",
+        "and 6 more",
+        "suspended for 3 nodes",
+        "8.00 kB of 9.00 kB at their target; 30 B copied and 20 B deleted",
+    ] {
+        assert!(summary.contains(fragment), "{fragment} is not in {summary}");
+    }
 }
 
 #[tokio::test]

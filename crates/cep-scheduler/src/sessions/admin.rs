@@ -105,6 +105,13 @@ impl Sessions {
         }
         let mut overview = run_blocking(move || draft.complete(leader_age)).await;
         overview.repair = is_leader.then(|| *self.0.repair_status.lock());
+        if is_leader {
+            overview.copy_runs = self
+                .0
+                .copy_runs
+                .lock()
+                .list_runs(self.0.started_at.elapsed());
+        }
         // Without a leader, this replica may be the one that is cut off.
         if overview.total_progress.is_none() && replica.leader.is_some() {
             self.add_heartbeat_liveness(&mut overview.nodes);
@@ -172,6 +179,15 @@ impl Sessions {
                 });
                 Ok(AdminReply::Done)
             }
+            AdminCall::ReportCopyRun(run, status) if is_operator => {
+                let now = self.0.started_at.elapsed();
+                self.0.copy_runs.lock().insert(now, run, status);
+                Ok(AdminReply::Done)
+            }
+            AdminCall::ReportCopyRun(..) => Err(CallError::Denied(format!(
+                "reporting copies requires a publisher credential, but {:?} has role {}",
+                identity.name, identity.role
+            ))),
             AdminCall::ForgetNode(node) if is_operator => {
                 self.forget_node(node).await.map(|()| AdminReply::Done)
             }

@@ -48,7 +48,20 @@ impl Sessions {
                 request,
                 peer,
                 outcome,
+                error,
             } => {
+                if let Some(error) = error {
+                    self.0.raft.read(|state| {
+                        let mut origins = self.0.origins.lock();
+                        origins.insert_error(
+                            &state.requests,
+                            &identity.name,
+                            request,
+                            peer,
+                            &error,
+                        );
+                    });
+                }
                 let command = RequestCommand::Finish {
                     owner: identity.name.clone(),
                     request,

@@ -17,9 +17,9 @@ mod table;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
-use cep_core::status::OriginTable;
+use cep_core::status::{CopyRunTable, OriginTable};
 use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_transport::{Connection, Endpoint};
 
@@ -41,6 +41,9 @@ struct Shared {
     liveness: Arc<Liveness>,
     next_session_id: AtomicU64,
     origins: parking_lot::Mutex<OriginTable>,
+    copy_runs: parking_lot::Mutex<CopyRunTable>,
+    /// The origin of the times in `copy_runs`.
+    started_at: Instant,
     /// One status is computed at a time.
     copy_cache: Arc<tokio::sync::Mutex<cep_core::status::CopyCache>>,
     /// Held while copies are counted, which may outlast the status that needs them.
@@ -65,6 +68,8 @@ impl Sessions {
             endpoint,
             next_session_id: AtomicU64::new(0),
             origins: parking_lot::Mutex::default(),
+            copy_runs: parking_lot::Mutex::default(),
+            started_at: Instant::now(),
             copy_cache: Arc::default(),
             counting_lock: Arc::default(),
             repair_status: Arc::default(),

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::PeerId;
-use cep_messages::admin::{AdminCall, WorkerOrigin};
+use cep_messages::admin::{AdminCall, WorkerOrigin, truncate_message};
 use cep_messages::cache::CacheCommand;
 use cep_messages::dispatch::{StageCommand, WorkerCommand};
 use cep_messages::session::{
     Call, CallError, CloseReason, InstanceId, Notice, Outcome, Registration, Reply, Report,
     SessionKey, Subject, ToScheduler,
 };
+use cep_messages::share::JobName;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -56,10 +57,11 @@ pub enum SessionEnd {
 }
 
 /// What [`Session::finish`] and the session's task share.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Incarnation {
     peer: Option<PeerId>,
     outcome: Option<Outcome>,
+    error: Option<String>,
 }
 
 /// The link to the leader of an attached session, and the session's key on it.
@@ -88,7 +90,7 @@ impl Session {
 
     /// Attaches the same incarnation again, with another `registration` of its request.
     pub fn replace_registration(&mut self, registration: Registration) {
-        let (client, incarnation) = (self.client.clone(), *self.incarnation.borrow());
+        let (client, incarnation) = (self.client.clone(), self.incarnation.borrow().clone());
         *self = Self::start(client, registration, self.instance, incarnation);
     }
 
@@ -169,6 +171,13 @@ impl Session {
         }
     }
 
+    /// Sets the cause that [`Self::finish`] sends with the outcome.
+    pub fn set_error(&self, error: &Error) {
+        let message = truncate_message(&error.to_string());
+        self.incarnation
+            .send_modify(|incarnation| incarnation.error = Some(message));
+    }
+
     /// Commits the outcome of a worker's request. The session continues, for relaying.
     ///
     /// Does nothing unless a request has been acknowledged.
@@ -178,7 +187,7 @@ impl Session {
         commit_outcome(
             self.client.clone(),
             self.subject,
-            *self.incarnation.borrow(),
+            self.incarnation.borrow().clone(),
         )
     }
 }
@@ -202,6 +211,7 @@ async fn commit_outcome(
                 request,
                 peer,
                 outcome,
+                error: incarnation.error,
             })
             .await?;
     }
@@ -209,10 +219,11 @@ async fn commit_outcome(
 }
 
 /// Returns this host's name, and the job as `squeue` spells it.
-fn get_origin() -> WorkerOrigin {
+fn get_origin(job: JobName) -> WorkerOrigin {
     let read_variable = |name| std::env::var(name).ok();
     let task = read_variable("SLURM_ARRAY_JOB_ID").zip(read_variable("SLURM_ARRAY_TASK_ID"));
     WorkerOrigin {
+        job,
         host: rustix::system::uname()
             .nodename()
             .to_string_lossy()
@@ -358,7 +369,7 @@ impl SessionTask {
         let is_new = self
             .incarnation
             .send_if_modified(|incarnation| incarnation.peer.replace(peer) != Some(peer));
-        let incarnation = *self.incarnation.borrow();
+        let incarnation = self.incarnation.borrow().clone();
         if is_new && incarnation.outcome.is_some() {
             // The registration has reopened a finished request.
             tokio::spawn(commit_outcome(
@@ -367,10 +378,13 @@ impl SessionTask {
                 incarnation,
             ));
         }
-        if let Subject::Request(request) = self.subject {
+        if let Registration::Worker(worker) = &self.registration {
             channel.link.send(ToScheduler::Call {
                 id: UNAWAITED_CALL_ID,
-                call: Call::Admin(AdminCall::SetOrigin(request, get_origin())),
+                call: Call::Admin(AdminCall::SetOrigin(
+                    worker.request,
+                    get_origin(worker.job.clone()),
+                )),
             });
         }
         self.emit(SessionEvent::Attached { peer });

@@ -307,6 +307,7 @@ impl World {
                 request,
                 peer,
                 outcome,
+                ..
             } => {
                 self.commit_request_command(
                     term_index,

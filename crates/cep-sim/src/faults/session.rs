@@ -195,6 +195,7 @@ impl World {
                         request,
                         peer,
                         outcome,
+                        error: None,
                     },
                 },
             );

@@ -38,13 +38,15 @@ pub fn convert_to_json(request: &RequestStatus) -> Value {
         "location": request.location,
         "host": request.origin.as_ref().map(|origin| &origin.host),
         "job_id": request.origin.as_ref().map(|origin| &origin.job_id),
+        "job": request.origin.as_ref().map(|origin| &origin.job),
+        "error": request.error,
         "held_bytes": request.progress.as_ref().map(|progress| progress.held_bytes),
         "bytes_per_second": request.progress.as_ref().map(|progress| progress.download_bytes_per_s),
         "bottleneck": request.progress.as_ref().map(|progress| progress.bottleneck.to_string()),
     })
 }
 
-/// Returns a table of `requests` that says what each active one waits for.
+/// Returns a table of `requests` that says what each active one waits for, and why each failed one has failed.
 pub fn format_requests(requests: &[RequestStatus]) -> String {
     let convert_to_row = |request: &RequestStatus| {
         let progress = request
@@ -66,7 +68,9 @@ pub fn format_requests(requests: &[RequestStatus]) -> String {
             request.version.clone(),
             format_bytes(request.requested_bytes),
             request.state.to_string(),
-            progress.unwrap_or_default(),
+            progress
+                .or_else(|| request.error.clone())
+                .unwrap_or_default(),
         ]
     };
     let header = [

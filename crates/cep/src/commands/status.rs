@@ -1,15 +1,17 @@
 //! `cep status`.
 
 use anyhow::Result;
-use cep_messages::admin::{NodeStatus, Overview, ReplicaState, VersionStatus};
+use cep_messages::admin::{
+    CopyRunStatus, JobStatus, NodeStatus, Overview, ReplicaState, VersionStatus,
+};
 use cep_peer::{ClusterStatus, ReplicaEntry};
 use serde_json::{Value, json};
 
 use super::requests;
 use crate::arguments::ConfigArguments;
-use crate::terminal::{format_bytes, format_table, print_json, print_line};
+use crate::terminal::{format_bytes, format_count, format_table, print_json, print_line};
 
-/// The number of active requests in the text form.
+/// The number of active requests, and of jobs, in the text form.
 const MAX_LISTED_REQUESTS: usize = 20;
 
 /// Show the schedulers, the nodes, endangered bytes, and what slow requests wait for
@@ -75,12 +77,24 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
             "target_copies": version.target_copy_count,
             "below_target_bytes": version.below_target_bytes,
             "lost_ranges": version.lost_ranges,
+            "lost_file_count": version.own_deficit.map(|deficit| deficit.lost_file_count),
         })
     });
     let request_counts = overview
         .request_counts
         .iter()
         .map(|(state, count)| (state.to_string(), *count));
+    let jobs = overview.jobs.iter().map(|job| {
+        let counts = job.request_counts.iter();
+        json!({
+            "owner": job.owner,
+            "job": job.job,
+            "request_counts": Value::from_iter(counts.map(|(state, count)| (state.to_string(), *count))),
+            "requested_bytes": job.requested_bytes,
+            "held_bytes": job.progress.map(|progress| progress.held_bytes),
+            "bytes_per_second": job.progress.map(|progress| progress.download_bytes_per_s),
+        })
+    });
     let is_known = status.overview.is_some();
     json!({
         "leader": status.leader,
@@ -88,6 +102,9 @@ fn convert_to_json(status: &ClusterStatus) -> Value {
         "nodes": is_known.then(|| Value::from_iter(nodes)),
         "versions": is_known.then(|| Value::from_iter(versions)),
         "request_counts": is_known.then(|| Value::from_iter(request_counts)),
+        "jobs": is_known.then(|| Value::from_iter(jobs)),
+        "omitted_job_count": is_known.then_some(overview.omitted_job_count),
+        "copy_runs": is_known.then_some(&overview.copy_runs),
         "repair": overview.repair,
         "total_progress": overview.total_progress,
         "ended_requests": is_known.then(|| Value::from_iter(overview.ended_requests.iter().map(requests::convert_to_json))),
@@ -121,12 +138,72 @@ fn format_status(status: &ClusterStatus) -> String {
             overview.versions.iter().map(format_version),
         ));
         sections.extend(overview.versions.iter().flat_map(format_warnings));
+        sections.extend(describe_loss(overview));
         sections.extend(describe_repair(overview));
+        if !overview.copy_runs.is_empty() {
+            let header = ["COMMAND", "SIZE", "VERIFIED", "COPIED"];
+            sections.push(format_table(
+                header,
+                overview.copy_runs.iter().map(format_copy_run),
+            ));
+        }
+        sections.extend(format_job_section(overview));
         sections.push(format_request_section(overview));
     } else {
         sections.push("Nodes, versions and requests: unknown".to_owned());
     }
     sections.join("\n\n")
+}
+
+fn describe_loss(overview: &Overview) -> Option<String> {
+    let versions = overview.versions.iter();
+    let file_count: u64 = versions
+        .filter_map(|version| Some(version.own_deficit?.lost_file_count))
+        .sum();
+    (file_count > 0).then(|| {
+        format!(
+            "Bytes in {} have no live copy. `cep get NAME@VERSION --dry-run --json` lists them",
+            format_count(file_count, "file")
+        )
+    })
+}
+
+fn format_copy_run(run: &CopyRunStatus) -> [String; 4] {
+    let [total, verified, copied] =
+        [run.total_bytes, run.verified_bytes, run.copied_bytes].map(format_bytes);
+    [run.command.clone(), total, verified, copied]
+}
+
+fn format_job_section(overview: &Overview) -> Option<String> {
+    let jobs = overview.jobs.chunks(MAX_LISTED_REQUESTS).next()?;
+    let header = ["OWNER", "JOB", "REQUESTS", "PROGRESS OF ACTIVE"];
+    let mut section = format_table(header, jobs.iter().map(format_job));
+    let omitted_count = overview.omitted_job_count + (overview.jobs.len() - jobs.len()) as u64;
+    if omitted_count > 0 {
+        section += &format!("\nand {}", format_count(omitted_count, "smaller job"));
+    }
+    Some(section)
+}
+
+fn format_job(job: &JobStatus) -> [String; 4] {
+    let progress = job
+        .progress
+        .filter(|_| job.requested_bytes > 0)
+        .map(|progress| {
+            let [held, requested, rate] = [
+                progress.held_bytes,
+                job.requested_bytes,
+                progress.download_bytes_per_s,
+            ]
+            .map(format_bytes);
+            format!("{held} of {requested} at {rate}/s")
+        });
+    [
+        job.owner.clone(),
+        job.job.to_string(),
+        job.describe_request_counts(),
+        progress.unwrap_or_default(),
+    ]
 }
 
 fn describe_repair(overview: &Overview) -> impl Iterator<Item = String> {

@@ -37,6 +37,7 @@ mod selections;
 mod sessions;
 mod source_changes;
 mod standard_streams;
+mod status_content;
 mod status_page;
 mod streams;
 mod thread_limit;

@@ -253,6 +253,7 @@ async fn no_role_takes_over_the_request_of_another_name() {
                 request: REQUEST,
                 peer,
                 outcome: Outcome::Complete,
+                error: None,
             },
         ];
         if matches!(role, Role::Reader | Role::Node) {

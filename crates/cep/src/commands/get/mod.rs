@@ -89,6 +89,7 @@ pub async fn run(
         )
         .await;
     }
+    let cause = summary.error.clone();
     let result = match summary.error {
         // The summary has the message, and is the last line of stderr.
         Some(error) if arguments.json && arguments.is_stream() => {
@@ -106,7 +107,7 @@ pub async fn run(
     if let Some(transfer) = transfer {
         // The output is durable, so after a signal the leader gets little time to record that.
         tokio::select! {
-            _ = transfer.shutdown() => {}
+            _ = transfer.shutdown_with_cause(cause) => {}
             () = sleep(OUTCOME_GRACE_PERIOD), if termination.has_fired() => {}
             _ = termination.wait() => {}
         }
@@ -365,7 +366,9 @@ async fn interrupt(transfer: Option<Transfer>, interruption: Error, is_stream: b
     let Some(transfer) = transfer else {
         return summarize_error(interruption);
     };
-    let mut summary = transfer.shutdown().await;
+    let mut summary = transfer
+        .shutdown_with_cause(Some(interruption.clone()))
+        .await;
     // A stream that has received all bytes may not have written them.
     let error = summary.error.as_ref();
     if error.map_or(is_stream, |error| error.kind() == ErrorKind::Retry) {

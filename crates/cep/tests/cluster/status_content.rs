@@ -1,0 +1,173 @@
+//! What the status page, `cep status` and `cep requests` say. These tests need no browser.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, fetch_page, generate_bytes, wait_for, wait_until};
+
+/// Waits until the page of `scheduler` at `path` contains `fragment`, and returns it.
+#[track_caller]
+fn wait_for_page(cluster: &Cluster, scheduler: &str, path: &str, fragment: &str) -> String {
+    let address = cluster.find_http_address(scheduler);
+    wait_for(fragment, || {
+        Some(fetch_page(&address, path)).filter(|page| page.contains(fragment))
+    })
+}
+
+#[test]
+fn nodes_are_in_natural_order_and_names_cannot_change_the_text_direction() {
+    let cluster = Cluster::start(11);
+    cluster.publish_part("ocean@v1", "a\u{202e}b", 0, b"data", 0..4);
+    cluster.cep("seal ocean@v1").expect_success();
+
+    let page = wait_for_page(&cluster, &cluster.find_leader(), "/", "live copies");
+    let listing = cluster.cep("ls ocean@v1").expect_success().stdout;
+    let status = cluster.get_status();
+
+    for text in [page, listing] {
+        assert!(!text.contains('\u{202e}'), "{text}");
+        assert!(text.contains(r"a\u{202e}b"), "{text}");
+    }
+    let nodes = status["nodes"].as_array().unwrap().iter();
+    let names = Vec::from_iter(nodes.map(|node| node["name"].as_str().unwrap()));
+    let expected = Vec::from_iter((0..11).map(|index| format!("node-{index}")));
+    assert_eq!(names, expected);
+}
+
+#[test]
+fn search_matches_words_in_any_order_and_says_when_nothing_matches() {
+    let cluster = Cluster::start_with_replicas(1, b"data");
+    let outcome = (cluster.cep("get ocean@v1 --json --output output")).expect_success();
+    let summary = outcome.parse_last_line();
+    let (leader, request_id) = (cluster.find_leader(), summary["request_id"].as_str());
+
+    let address = cluster.find_http_address(&leader);
+    let matches = fetch_page(&address, "/?search=V1++ocean");
+    let no_matches = fetch_page(&address, "/?search=ocean+glacier");
+
+    assert!(matches.contains(request_id.unwrap()), "{matches}");
+    assert!(matches.contains("Matches of the search: 1"), "{matches}");
+    assert!(no_matches.contains("No request matches"), "{no_matches}");
+}
+
+#[test]
+fn loss_is_summarized_before_the_versions_with_the_number_of_files() {
+    let cluster = Cluster::start(1);
+    for index in 0..40 {
+        cluster.write_file(&format!("data/file-{index}"), [index; 10]);
+    }
+    (cluster.cep("publish ocean@v1 data --node cluster/node-0")).expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.cep("dataset set ocean --copies 2").expect_success();
+    let leader = cluster.find_leader();
+    let follower = ["scheduler-0", "scheduler-1"][usize::from(leader == "scheduler-0")];
+
+    cluster.kill("node-0");
+
+    let page = wait_for_page(&cluster, &leader, "/", "in 40 files");
+    let (summary, versions) = page.split_once("<h2>Versions").unwrap();
+    for fragment in [
+        "400 B have no live copy",
+        "in 40 files",
+        "400 B are below their repair target",
+    ] {
+        assert!(summary.contains(fragment), "{summary}");
+    }
+    assert!(versions.contains("--dry-run --json"), "{versions}");
+    let page = wait_for_page(&cluster, follower, "/", "Dead nodes: 1 of 1");
+    assert!(page.contains("whether bytes are lost"), "{page}");
+    assert_eq!(cluster.get_status()["versions"][0]["lost_file_count"], 40);
+    let text = cluster.cep("status").expect_success().stdout;
+    assert!(text.contains("in 40 files"), "{text}");
+    let outcome = cluster.cep("get ocean@v1 --dry-run --json").run();
+    let summary = outcome.expect_status(3).parse_last_line();
+    assert_eq!(summary["unavailable"].as_array().unwrap().len(), 40);
+}
+
+#[test]
+fn requests_are_summed_by_credential_and_job() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(1, 20_000_000));
+    cluster
+        .cep("get ocean@v1 --job small --output complete")
+        .expect_success();
+    let _workers = ["first", "second"].map(|output| {
+        let command =
+            format!("get ocean@v1 --json --job large --download-limit 100kB --output {output}");
+        let mut worker = cluster.cep(&command).spawn();
+        worker.wait_for_acknowledgement();
+        worker
+    });
+    let expected = json!([
+        ["large", {"active": 2}, 40_000_000],
+        ["small", {"complete": 1}, 0],
+    ]);
+
+    wait_until("the totals of both jobs", || {
+        let status = cluster.get_status();
+        let jobs = status["jobs"].as_array().into_iter().flatten();
+        let rows =
+            jobs.map(|job| json!([job["job"], job["request_counts"], job["requested_bytes"]]));
+        Value::from_iter(rows) == expected && status["jobs"][0]["held_bytes"].as_u64() > Some(0)
+    });
+
+    let leader = cluster.find_leader();
+    wait_for_page(&cluster, &leader, "/", "<td>large</td><td>2 active</td>");
+    let page = wait_for_page(&cluster, &leader, "/?search=small", "<td>small</td>");
+    assert!(!page.contains("<td>large</td>"), "{page}");
+    let text = cluster.cep("status").expect_success().stdout;
+    assert!(text.contains("large  2 active"), "{text}");
+}
+
+#[test]
+fn page_and_status_show_a_running_replication() {
+    let cluster = Cluster::start_with("--nodes 2 --upload-limit 200kB");
+    let content = generate_bytes(2, 20_000_000);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..content.len());
+    cluster.cep("seal ocean@v1").expect_success();
+    let leader = cluster.find_leader();
+
+    let command = cluster.cep("replicate ocean@v1 --copies 2").spawn();
+
+    let title = "replicate ocean@v1 --copies 2";
+    let page = wait_for_page(&cluster, &leader, "/", "of 20.00 MB verified");
+    assert!(page.contains(title), "{page}");
+    wait_until("the replication in `cep status`", || {
+        let text = cluster.cep("status").expect_success().stdout;
+        text.contains(title)
+    });
+    drop(command);
+    wait_until("the expiry of the killed command", || {
+        cluster.get_status()["copy_runs"] == json!([])
+    });
+}
+
+#[test]
+fn failed_request_has_the_error_of_its_worker() {
+    let cluster = Cluster::start_with_replicas(1, &generate_bytes(3, 20_000_000));
+    let command = "get ocean@v1 --json --download-limit 1MB --output directory/output";
+    std::fs::create_dir(cluster.get_path("directory")).unwrap();
+    let list_errors = || {
+        let requests = cluster.cep("requests --json").expect_success();
+        let requests = requests.parse_last_line();
+        let errors = requests.as_array().unwrap().iter();
+        Vec::from_iter(errors.filter_map(|request| Some(request["error"].as_str()?.to_owned())))
+    };
+
+    let script = "cep get ocean@v1 --output - | head -c 1 >/dev/null";
+    cluster.build_script(script).expect_success();
+
+    let error = wait_for("the error of the stream", || list_errors().pop());
+    assert!(error.contains("Broken pipe"), "{error}");
+    wait_for_page(&cluster, &cluster.find_leader(), "/", "Broken pipe");
+    let text = cluster.cep("requests").expect_success().stdout;
+    assert!(text.contains(&error), "{text}");
+
+    let mut worker = cluster.cep(command).spawn();
+    worker.wait_for_progress(1);
+    std::fs::remove_dir_all(cluster.get_path("directory")).unwrap();
+
+    wait_until("the error of the download", || {
+        list_errors()
+            .iter()
+            .any(|error| error.contains("directory"))
+    });
+}
