@@ -4,13 +4,16 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, fetch_page, generate_bytes, wait_for, wait_until};
 
-/// Waits until the page of `scheduler` at `path` contains `fragment`, and returns it.
+/// Waits until the page at `address` and `path` contains `fragment`, and returns it.
 #[track_caller]
-fn wait_for_page(cluster: &Cluster, scheduler: &str, path: &str, fragment: &str) -> String {
-    let address = cluster.find_http_address(scheduler);
+fn wait_for_page(address: &str, path: &str, fragment: &str) -> String {
     wait_for(fragment, || {
-        Some(fetch_page(&address, path)).filter(|page| page.contains(fragment))
+        Some(fetch_page(address, path)).filter(|page| page.contains(fragment))
     })
+}
+
+fn find_leader_page(cluster: &Cluster) -> String {
+    cluster.find_http_address(&cluster.find_leader())
 }
 
 #[test]
@@ -19,7 +22,7 @@ fn nodes_are_in_natural_order_and_names_cannot_change_the_text_direction() {
     cluster.publish_part("ocean@v1", "a\u{202e}b", 0, b"data", 0..4);
     cluster.cep("seal ocean@v1").expect_success();
 
-    let page = wait_for_page(&cluster, &cluster.find_leader(), "/", "live copies");
+    let page = wait_for_page(&find_leader_page(&cluster), "/", "live copies");
     let listing = cluster.cep("ls ocean@v1").expect_success().stdout;
     let status = cluster.get_status();
 
@@ -60,10 +63,11 @@ fn loss_is_summarized_before_the_versions_with_the_number_of_files() {
     cluster.cep("dataset set ocean --copies 2").expect_success();
     let leader = cluster.find_leader();
     let follower = ["scheduler-0", "scheduler-1"][usize::from(leader == "scheduler-0")];
+    let [leader, follower] = [&leader, follower].map(|name| cluster.find_http_address(name));
 
     cluster.kill("node-0");
 
-    let page = wait_for_page(&cluster, &leader, "/", "in 40 files");
+    let page = wait_for_page(&leader, "/", "in 40 files");
     let (summary, versions) = page.split_once("<h2>Versions").unwrap();
     for fragment in [
         "400 B have no live copy",
@@ -73,7 +77,7 @@ fn loss_is_summarized_before_the_versions_with_the_number_of_files() {
         assert!(summary.contains(fragment), "{summary}");
     }
     assert!(versions.contains("--dry-run --json"), "{versions}");
-    let page = wait_for_page(&cluster, follower, "/", "Dead nodes: 1 of 1");
+    let page = wait_for_page(&follower, "/", "Dead nodes: 1 of 1");
     assert!(page.contains("whether bytes are lost"), "{page}");
     assert_eq!(cluster.get_status()["versions"][0]["lost_file_count"], 40);
     let text = cluster.cep("status").expect_success().stdout;
@@ -109,9 +113,9 @@ fn requests_are_summed_by_credential_and_job() {
         Value::from_iter(rows) == expected && status["jobs"][0]["held_bytes"].as_u64() > Some(0)
     });
 
-    let leader = cluster.find_leader();
-    wait_for_page(&cluster, &leader, "/", "<td>large</td><td>2 active</td>");
-    let page = wait_for_page(&cluster, &leader, "/?search=small", "<td>small</td>");
+    let leader = find_leader_page(&cluster);
+    wait_for_page(&leader, "/", "<td>large</td><td>2 active</td>");
+    let page = wait_for_page(&leader, "/?search=small", "<td>small</td>");
     assert!(!page.contains("<td>large</td>"), "{page}");
     let text = cluster.cep("status").expect_success().stdout;
     assert!(text.contains("large  2 active"), "{text}");
@@ -123,12 +127,12 @@ fn page_and_status_show_a_running_replication() {
     let content = generate_bytes(2, 20_000_000);
     cluster.publish_part("ocean@v1", "a", 0, &content, 0..content.len());
     cluster.cep("seal ocean@v1").expect_success();
-    let leader = cluster.find_leader();
+    let leader = find_leader_page(&cluster);
 
     let command = cluster.cep("replicate ocean@v1 --copies 2").spawn();
 
     let title = "replicate ocean@v1 --copies 2";
-    let page = wait_for_page(&cluster, &leader, "/", "of 20.00 MB verified");
+    let page = wait_for_page(&leader, "/", "of 20.00 MB verified");
     assert!(page.contains(title), "{page}");
     wait_until("the replication in `cep status`", || {
         let text = cluster.cep("status").expect_success().stdout;
@@ -157,13 +161,16 @@ fn failed_request_has_the_error_of_its_worker() {
 
     let error = wait_for("the error of the stream", || list_errors().pop());
     assert!(error.contains("Broken pipe"), "{error}");
-    wait_for_page(&cluster, &cluster.find_leader(), "/", "Broken pipe");
+    wait_for_page(&find_leader_page(&cluster), "/", "Broken pipe");
     let text = cluster.cep("requests").expect_success().stdout;
     assert!(text.contains(&error), "{text}");
 
     let mut worker = cluster.cep(command).spawn();
     worker.wait_for_progress(1);
-    std::fs::remove_dir_all(cluster.get_path("directory")).unwrap();
+    // The worker may add a file during the removal.
+    wait_until("the removal", || {
+        std::fs::remove_dir_all(cluster.get_path("directory")).is_ok()
+    });
 
     wait_until("the error of the download", || {
         list_errors()
