@@ -480,10 +480,13 @@ pub struct RequestStatus {
 }
 
 impl RequestStatus {
-    /// Returns the worker's host and job, or empty strings.
+    /// Returns the worker's host, and its Slurm job or else its job name. Unknown ones are empty.
     pub fn get_host_and_job(&self) -> (&str, &str) {
         self.origin.as_ref().map_or(("", ""), |origin| {
-            (&origin.host, origin.job_id.as_deref().unwrap_or(""))
+            (
+                &origin.host,
+                origin.job_id.as_deref().unwrap_or(origin.job.as_str()),
+            )
         })
     }
 

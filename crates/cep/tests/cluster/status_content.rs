@@ -119,6 +119,7 @@ fn requests_are_summed_by_credential_and_job() {
     assert!(!page.contains("<td>large</td>"), "{page}");
     let text = cluster.cep("status").expect_success().stdout;
     assert!(text.contains("large  2 active"), "{text}");
+    assert!(text.contains("large  ocean@v1"), "{text}");
 }
 
 #[test]
