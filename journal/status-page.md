@@ -27,3 +27,16 @@ normal state of a healthy job, and blaming the rack there was the worse error. A
 ## Limits
 
 A worker behind a slow interface and one with a slow disk have the same reason, because the leader sees only rates.
+
+## Totals, losses and errors
+
+Tried as an operator would, the page hid losses far down, had no totals, and said only "failed".
+
+- **Job totals** come from one scan of the request table for each status. With 128,000 active requests in 20 jobs, the draft takes 110 ms in the
+  test profile on a loaded machine, of which the existing scan of active requests is 73 ms; a search takes 340 ms. The state is locked for reading
+  meanwhile. Counters per job would avoid the scan, but job names are not replicated, and a search could not restrict them.
+- **A worker's error** travels with its outcome, and stays on the leader beside its host and job. In the log it would survive an election, at the cost
+  of a new record format and up to 100,000 messages in each snapshot.
+- **Copy progress** is reported by the command, since the leader sees only single tasks and not their total. An entry expires after 5 s, which also
+  covers a killed command.
+- **The summary** sums only each version's own bytes. A child's row includes inherited bytes, so a sum of rows would count them repeatedly.
