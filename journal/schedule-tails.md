@@ -82,3 +82,15 @@ The class bound of that workload was 63 s, far above the run: 900 sampled classe
 - **Several resources are tight at once** in most seeds above 1.2. All holders of seed 3026 are busy from start to end, and send 1.33 copies of sparse selections that overlap in part.
 - **Seed 3005 (1.59) still has wrong estimates of its racks:** 50 MB/s for downlinks of 156. It takes 1.32 with the true rates. A late assignment lowers both links that it crosses.
 - The unions of `irregular` 312 (1.9), whose holders send under 0.5 MB/s, were not traced.
+
+## `small` on real processes, after the change of `search_divisor`
+
+Seed 7401 on an idle machine with 32 cores, three alternating runs each. All outputs were correct.
+
+| | d4e35c2 | 074a3a1d |
+|---|---|---|
+| `basins`, over the bound | 1.309, 1.263, 1.248 | 1.313, 1.359, 1.297 |
+| `mixed`, over the bound | 1.228, 1.232, 1.223 | 1.251, 1.269, 1.260 |
+| CPU seconds of `basins`; of `mixed` | 406 to 446; 322 to 335 | 336 to 354; 264 to 278 |
+
+The medians have grown by 0.05 and 0.03, so `basins` still exceeds the allowed 0.03. The remaining cause is not known.
