@@ -21,7 +21,8 @@ REPORT_DELAY_SECONDS = 3
 
 
 def read_zarr(url: str) -> xr.Dataset:
-    return xr.open_zarr(url, chunks=None).load()
+    dataset: xr.Dataset = xr.open_zarr(url, chunks=None).load()
+    return dataset
 
 
 def check_read(read: Callable[[str], xr.Dataset], url: str, delay_s: float, total: float) -> None:
