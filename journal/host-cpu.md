@@ -82,3 +82,15 @@ suspect holder never returns: the two detectors could disagree, and each change 
 3. **A process costs 7 ms and 590 page faults,** of which 160 are relocations of the executable.
 4. **A stream is copied three times:** to its buffer, into its window, and out of it, at 0.15 to 0.2 s/GB each. Blocks that the consumer owns would save the last.
 5. **A task of some MiB that overlaps far larger ones** still joins their receiver, and may wait until their end.
+
+## One host, before and after all these changes
+
+`bench/one_host.py` on an idle machine with 32 cores, three alternating runs each. Each cell has the makespans in seconds, and then the CPU seconds per GB.
+
+| Case | 4cb6b504 | 55b0eb67 | Control, beside 55b0eb67 |
+|---|---|---|---|
+| `together` | 2.05 to 2.37; 2.27 to 2.51 | 2.03 to 2.13; 1.80 to 2.09 | nginx: 2.62 to 3.35; 2.04 to 2.07. `local`: 0.79 to 0.88; 1.33 to 1.46 |
+| `disjoint` | 1.22 to 1.31; 4.29 to 4.44 | 1.19 to 1.41; 3.53 to 3.58 | Without an agent: 0.78 to 0.80; 2.84 to 2.89 |
+| `single` | 1.41 to 1.63; 3.77 to 4.10 | 1.36 to 1.42; 3.49 to 3.56 | Without an agent: 1.17 to 1.27; 2.81 to 3.19 |
+
+In the medians, `together` takes 0.72 of nginx's time with 1.27 times the CPU time of `local`. The agent slows `disjoint` by 61%, and a single task by 13%.
