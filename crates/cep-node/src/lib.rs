@@ -224,8 +224,13 @@ fn establish_identity(
         node: stored.map_or_else(|| NodeId(rand::random()), |stored| stored.node),
         port,
     };
-    if stored != Some(identity) {
+    if stored.is_none() {
         directory.write_identity(identity)?;
+    } else if stored != Some(identity)
+        && let Err(error) = directory.write_identity(identity)
+    {
+        // The port is only a preference, and a full disk still has its data.
+        tracing::warn!("cannot store the new port {port}: {error}");
     }
     Ok((identity, listener))
 }

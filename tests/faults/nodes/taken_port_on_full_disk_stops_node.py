@@ -1,0 +1,30 @@
+"""A node does not start if another process has taken its port, and its disk is too full to store the new one.
+
+Trigger: the node stops, another socket listens on its port, and creating a file fails with EPERM, as on a full sshfs mount.
+Expected: the node starts on another port, and serves.
+Failure: it exits with 1, and its data is unavailable.
+CONTROL=1 leaves space.
+"""
+
+import contextlib
+import socket
+
+from node_harness import IS_CONTROL, MIB, exit_with_verdict, generate_bytes
+from replication_harness import start_cluster
+from shared_filesystem import mount_view
+
+cluster, data = start_cluster(), generate_bytes(MIB)
+mount_view(cluster.directory / "shared", cluster.directory / "holder")
+cluster.add_holder("holder")
+cluster.publish_file("ocean@v1", data, "holder")
+host, port = cluster.list_nodes("holder")[0]["address"].rsplit(":", 1)
+cluster.kill_server("holder")
+# Another process may already have the port.
+with contextlib.suppress(OSError):
+    listener = socket.create_server((host, int(port)))
+if not IS_CONTROL:
+    (cluster.directory / "shared/no-inodes").write_text("EPERM")
+cluster.start_server("holder")
+run = cluster.start_get("ocean@v1", "output", None, "a")
+is_served = run.process.wait(120) == 0 and (cluster.directory / "output").read_bytes() == data
+exit_with_verdict(not is_served, "the node does not serve its data")
