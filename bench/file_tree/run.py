@@ -4,7 +4,7 @@ Each run has a new mount or gateway, with an empty cache. The source is in the p
 `ncks` must use a NetCDF library with byte-range support, such as that of conda-forge.
 The bytes of the controls are those of the loopback interface, so nothing else should use it.
 
-    export PYTHONPATH=tests/faults/python:tests/faults/file_tree:bench/datapath
+    export PYTHONPATH=tests/faults:bench/datapath
     python bench/file_tree/run.py
 """
 
@@ -20,7 +20,7 @@ from pathlib import Path
 
 import netCDF4
 import numpy as np
-from file_tree_harness import (
+from harness.file_tree import (
     MIB,
     count_sent_bytes,
     create_content,
@@ -28,7 +28,7 @@ from file_tree_harness import (
     start_server,
     write_files,
 )
-from python_harness import BINARY, Cluster, start_cluster
+from harness.local_cluster import BINARY, Cluster, start_cluster
 
 from measure import Command, Sample, measure_time, run_command, run_concurrently
 from nginx import CERTIFICATE_FILE, start_nginx

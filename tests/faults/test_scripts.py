@@ -11,7 +11,6 @@ import pytest
 
 DIRECTORY = Path(__file__).resolve().parent
 BINARY = Path(os.environ.get("CEP_BINARY", DIRECTORY / "../../target/release/cep")).resolve()
-PYTHON_PATH = os.pathsep.join(sorted({str(path.parent) for path in DIRECTORY.rglob("*.py")}))
 TIMEOUT_S = 600
 # Long scripts start first, so that a parallel run does not end with one.
 SUITE_ORDER = ["idle", "extended", "default"]
@@ -54,7 +53,7 @@ def test_script(script: Path) -> None:
     command += ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-B", str(DIRECTORY / "run_script.py"), str(script)]
     with tempfile.TemporaryDirectory(prefix="cep-fault-") as directory:
         os.chmod(directory, 0o755)
-        variables = {"CEP_BINARY": str(BINARY), "CEP_PYTHON": sys.executable, "PYTHONPATH": PYTHON_PATH, "TMPDIR": directory}
+        variables = {"CEP_BINARY": str(BINARY), "CEP_PYTHON": sys.executable, "PYTHONPATH": str(DIRECTORY), "TMPDIR": directory}
         status = subprocess.run(
             command, env=os.environ | variables, stdin=subprocess.DEVNULL, timeout=TIMEOUT_S, start_new_session=True
         ).returncode

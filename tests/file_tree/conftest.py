@@ -9,8 +9,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xarray as xr
-from file_tree_harness import MIB, Server, create_content, start_mount, start_server, write_files
-from python_harness import Cluster, start_cluster
+from harness.file_tree import MIB, Server, create_content, start_mount, start_server, write_files
+from harness.local_cluster import Cluster, start_cluster
 
 
 @pytest.fixture(scope="session")

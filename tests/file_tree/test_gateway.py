@@ -16,8 +16,8 @@ import boto3
 import pytest
 from botocore.config import Config
 from botocore.exceptions import ClientError
-from file_tree_harness import MIB, OPENER, Server, fetch_url, start_server, write_files
-from python_harness import Cluster
+from harness.file_tree import MIB, OPENER, Server, fetch_url, start_server, write_files
+from harness.local_cluster import Cluster
 
 # boto3 has no types for its clients.
 S3Client = Any

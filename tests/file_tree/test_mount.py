@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from file_tree_harness import (
+from harness.file_tree import (
     MIB,
     count_sent_bytes,
     create_content,
@@ -18,7 +18,7 @@ from file_tree_harness import (
     start_server,
     write_files,
 )
-from python_harness import Cluster
+from harness.local_cluster import Cluster
 
 
 def test_the_tree_has_the_published_files(

@@ -9,9 +9,9 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from file_tree_harness import Server
+from harness.file_tree import Server
+from harness.local_cluster import Cluster
 from obstore.store import HTTPStore, S3Store
-from python_harness import Cluster
 from zarr.storage import ObjectStore
 
 RunTool = Callable[..., str]

@@ -1,4 +1,4 @@
-//! `cep agent`. The scripts in `tests/faults/agent` cover the faults that take a detector's time.
+//! `cep agent`. The scripts in `tests/faults/reports` cover the faults that take a detector's time.
 
 use std::time::Duration;
 

@@ -1,0 +1,1 @@
+"""What the fault scripts share. `../README.md` lists the modules."""
