@@ -4,8 +4,8 @@
 
 A worker inferred the state of a remote disk from pull replies: it sampled files, shared deadlines between them, and took any
 returned call for a recovery. Five known issues came from that, and each earlier fix had added a rule to the worker
-([K32](bug-k32-blocked-files-hide-healthy-file.md), [Z4](bug-z4-blocked-disk-late-reports.md),
-[AF2](bug-af2-healthy-file-withdraws-report.md), [AP8](bug-ap8-slow-read-error-reported-late.md)). The node now keeps one list,
+([K32](bugs/k32-blocked-files-hide-healthy-file.md), [Z4](bugs/z4-blocked-disk-late-reports.md),
+[AF2](bugs/af2-healthy-file-withdraws-report.md), [AP8](bugs/ap8-slow-read-error-reported-late.md)). The node now keeps one list,
 says which entries are final, and the worker only copies it. `docs/architecture.md` has the entries.
 
 All figures are single runs of a build with opt-level 1 on a busy machine. "Before" is the release build of d4e35c2.
@@ -74,7 +74,7 @@ same when its monitor finds another inode at a path. A check that is blocked on 
 
 ## inotify
 
-[AA3](bug-aa3-deleted-file-among-many.md) rejected directory watches since they find "no truncation". That was wrong: they report it as `IN_MODIFY`.
+[AA3](bugs/aa3-deleted-file-among-many.md) rejected directory watches since they find "no truncation". That was wrong: they report it as `IN_MODIFY`.
 They do miss the move of an ancestor, so those are watched too. After an overflow or a moved directory, the node builds its watches again and
 compares 25,000 local files per step. A node with at most 250 segments takes no inotify instance, since one step of the poll covers them,
 and a user has only 128 by default.
@@ -89,6 +89,6 @@ workers of all versions connect to that node.
 
 ## The connection limit
 
-The ping reply no longer says that a node is full ([C7](bug-c7-connection-limit.md)). Without that hint, 240 of 300 workers reported a node with 48
+The ping reply no longer says that a node is full ([C7](bugs/c7-connection-limit.md)). Without that hint, 240 of 300 workers reported a node with 48
 connections temporarily. With the leader's admission of receivers none did, in three runs. Without a leader it was not measured, and such
 reports are likely. The remedy would be a refusal before the handshake that counts as an answer.

@@ -3,7 +3,7 @@
 ## Problem
 
 A scheduler that ran on after `cep recover` or a rebuild could erase entries that were committed later. The seeded model found
-[three forms](bug-former-machine-runs-after-rebuild.md), and three local rules against them had failed. They share two causes. The override lived
+[three forms](bugs/former-machine-runs-after-rebuild.md), and three local rules against them had failed. They share two causes. The override lived
 only in the memory of some processes, and knew only names. And a restore reuses terms, so an abandoned log could look more recent than the new one.
 
 The second form also occurs with processes: in `excluded_leader_outlives_its_replacement.py`, commit d4e35c2 acknowledges a removal and loses it.

@@ -1,4 +1,4 @@
-# What the fixes of the `bug-*.md` files cost together
+# What the fixes of `bugs/` cost together
 
 e2b03d5 and 5aab6fc ran alternately, three times each, on an idle machine with 32 AMD EPYC cores. `publish`, `seal`, `scrub` and
 `drain` were not timed, nor was any fix by itself.

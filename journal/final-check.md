@@ -2,7 +2,7 @@
 
 ## Problem
 
-[K55](bug-k55-modified-payload.md) hashes every payload again before its rename. That was 19% of a dense download's
+[K55](bugs/k55-modified-payload.md) hashes every payload again before its rename. That was 19% of a dense download's
 profile and a serial phase of 14% of its time. An output larger than the page cache was read back from the disk.
 
 ## Options

@@ -53,9 +53,9 @@ cover it. Reports that expire despite a bound caused no violation in 3,200 seeds
 
 | Code | Seeds | Violations |
 |---|---|---|
-| Before the fix of AI2 | 20,000 to 51,999 | 51091 ([AL1](bug-al1-successor-confirms-move.md)); 20247 and 41998 ([an unconfirmed return](bug-unconfirmed-return.md)) |
+| Before the fix of AI2 | 20,000 to 51,999 | 51091 ([AL1](bugs/al1-successor-confirms-move.md)); 20247 and 41998 ([an unconfirmed return](bugs/unconfirmed-return.md)) |
 | 672a430 | 0 to 73,599 | 51091 |
-| With both fixes | 0 to 246,199 | 17542, 43867, 58786 and 144286, which [needed](bug-former-machine-runs-after-rebuild.md) the [epoch](cluster-epoch.md) |
+| With both fixes | 0 to 246,199 | 17542, 43867, 58786 and 144286, which [needed](bugs/former-machine-runs-after-rebuild.md) the [epoch](cluster-epoch.md) |
 
 Seed 226013 was an error of a check: a machine that ran through a repeated command got its bound from a delayed reply. The majority still refuses it.
 In seed 20247 a report had probably expired after the bound, so reports are kept once there is one.

@@ -1,7 +1,7 @@
 # Readers choose among a node's addresses
 
-**Problem.** A node had one address, and guessed which one readers reach. Five fixes ([T5](bug-t5-node-keeps-former-address.md),
-[M3](bug-m3-fallback-address.md), [I6](bug-i6-stale-name.md)) each added a rule. `stale_name_returns.py` and
+**Problem.** A node had one address, and guessed which one readers reach. Five fixes ([T5](bugs/t5-node-keeps-former-address.md),
+[M3](bugs/m3-fallback-address.md), [I6](bugs/i6-stale-name.md)) each added a rule. `stale_name_returns.py` and
 `name_returns_to_address_hidden_from_leader.py` give the node and the leader the same observations, and need opposite answers.
 
 | Option | Result |
