@@ -32,7 +32,7 @@ them, and a confirmation in every step of a loop would teach users to pass `--de
 
 These come from reading the code, and were not reproduced:
 
-- A file that is created between an update's last check and its exchange is deleted. The interval has a scan of the payload's timestamps and one `fsync`.
+- A file that is created between an update's last check and its exchange was deleted. That is [fixed](bugs/update-deletes-late-change.md).
 - The copies of a replaced or failed publication stay until their layer is removed.
 
 `xarray.testing.assert_identical` fails for a bare `Variable` of an alias, whose class is a subclass. Datasets compare as equal.

@@ -203,13 +203,25 @@ impl OutputLock {
 
     /// Durably renames `source` to the output, and `index` to its index. The caller has checked that
     /// the content of an existing output may be replaced.
-    ///
-    /// Only its index reveals that a packed output is partial, so the index changes only while there
-    /// is no output.
     pub(super) fn install_output(
         &self,
         source: &Path,
         index: Option<&Path>,
+    ) -> Result<(), StoreError> {
+        self.rename_to_output(source, index, None)?;
+        self.paths.remove_previous_state()?;
+        remove_path(&self.paths.directory.join("replaced"))
+    }
+
+    /// Does the renames of [`Self::install_output`]. With a `backup_path`, an existing output moves there.
+    ///
+    /// Only its index reveals that a packed output is partial, so the index changes only while there
+    /// is no output.
+    pub(super) fn rename_to_output(
+        &self,
+        source: &Path,
+        index: Option<&Path>,
+        backup_path: Option<&Path>,
     ) -> Result<(), StoreError> {
         let output = &self.paths.output;
         let replaced_path = self.paths.directory.join("replaced");
@@ -223,9 +235,10 @@ impl OutputLock {
             self.paths.remove_output_owner()?;
         }
         // Only a file can replace another one in a single rename.
-        if existing.is_some_and(|metadata| changes_index || metadata.is_dir() || source.is_dir()) {
+        let needs_move = backup_path.is_some() || changes_index || source.is_dir();
+        if existing.is_some_and(|metadata| needs_move || metadata.is_dir()) {
             remove_path(&replaced_path)?;
-            fs::rename(output, &replaced_path).context("replace", output)?;
+            fs::rename(output, backup_path.unwrap_or(&replaced_path)).context("replace", output)?;
             self.sync_directories()?;
         }
         if changes_index {
@@ -234,8 +247,6 @@ impl OutputLock {
         fs::rename(source, output).context("create", output)?;
         self.sync_directories()?;
         self.check_token()?;
-        self.paths.mark_output_owner(self.get_open_request())?;
-        self.paths.remove_previous_state()?;
-        remove_path(&replaced_path)
+        self.paths.mark_output_owner(self.get_open_request())
     }
 }

@@ -30,7 +30,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The limit of a path component on Linux.
-const MAX_NAME_BYTES: usize = 255;
+pub(super) const MAX_NAME_BYTES: usize = 255;
 pub(super) const LOCK_NAME: &str = "lock";
 const STATE_SUFFIX: &str = ".cep";
 pub(super) const INDEX_SUFFIX: &str = ".index.json";

@@ -6,6 +6,7 @@
 mod fingerprint;
 mod links;
 mod monitoring;
+mod removal;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeSet, HashMap};
@@ -56,6 +57,8 @@ pub(super) struct TreePayload {
 struct Scan {
     full_length_files: Vec<FileId>,
     short_file_count: usize,
+    /// The relative paths of the requested directories that exist, each after its parent.
+    directories: Vec<PathBuf>,
     /// The relative paths of entries that have an unknown name or the wrong type, or are too long.
     unexpected_paths: Vec<PathBuf>,
 }
@@ -381,6 +384,7 @@ impl TreePayload {
                 match expected.get_key_value(name.as_os_str()) {
                     Some((&name, None)) if file_type.is_dir() => {
                         pending_directories.push(Path::new(name));
+                        scan.directories.push(name.into());
                     }
                     Some((&name, &Some(file))) if file_type.is_file() => {
                         files.push((Path::new(name), file))

@@ -111,6 +111,11 @@ fn assert_output(output: &Output, expected: &Files) {
     verify_output(&output.path).unwrap();
 }
 
+#[track_caller]
+fn assert_nothing_is_kept(output: &Output) {
+    assert!(!output.path.with_extension("kept-1").exists());
+}
+
 #[test]
 fn update_links_unchanged_files_and_fetches_only_what_differs() {
     let output = create_tree_output();
@@ -256,6 +261,95 @@ fn no_change_of_the_user_is_lost_whenever_it_is_made() {
     }
 }
 
+/// Leaves the state of an update to `version` that has crashed just after it has replaced the output.
+/// `edit` changes the earlier output just before that.
+fn crash_after_replacement(
+    output: &Output,
+    version: &Version,
+    has_exchange: bool,
+    edit: impl FnOnce(),
+) {
+    let store = open_update(output, version, None).unwrap();
+    run_rounds(&store, version, 20);
+    store.sync().unwrap();
+    drop(store);
+    edit();
+    let state = cep_store::worker::get_state_directory(&output.path).unwrap();
+    let payload = state.join("payload");
+    let name = match has_exchange {
+        true => format!("exchange-{}", fs::metadata(&payload).unwrap().ino()),
+        false => "output.previous".to_owned(),
+    };
+    fs::rename(&output.path, state.join(name)).unwrap();
+    fs::rename(payload, &output.path).unwrap();
+}
+
+#[test]
+fn changes_after_the_last_check_are_kept_beside_the_output() {
+    let earlier = generate_files(&[
+        ("d/changed", 1, 100_000),
+        ("d/empty", 0, 0),
+        ("e/f/removed", 3, 100_000),
+        ("linked", 2, 100_000),
+    ]);
+    let later = generate_files(&[("d/changed", 4, 100_000), ("linked", 2, 100_000)]);
+    let version = create_version(&later);
+    let names = ["d/changed", "d/empty", "e/f/removed", "linked", "e/own"];
+    for (name, has_exchange) in names.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let output = create_tree_output();
+        run_update(&output, &create_version(&earlier)).unwrap();
+        let taken_path = output.path.with_extension("kept-1");
+        fs::create_dir(&taken_path).unwrap();
+        crash_after_replacement(&output, &version, has_exchange, || {
+            fs::write(output.path.join("new"), [7; 100_000]).unwrap();
+            fs::rename(output.path.join("new"), output.path.join(name)).unwrap();
+        });
+
+        assert_eq!(run_update(&output, &version).unwrap(), 0);
+
+        assert_output(&output, &later);
+        let kept_files = read_files(&output.path.with_extension("kept-2"));
+        assert!(kept_files == [(name.into(), vec![7; 100_000])].into());
+        assert!(read_files(&taken_path).is_empty());
+    }
+}
+
+#[test]
+fn a_replaced_file_is_deleted_only_if_it_is_unmodified() {
+    let [earlier, later] = [1, 2].map(|seed| generate_files(&[("a", seed, 100_000)]));
+    for is_modified in [false, true] {
+        let (output, version) = (Output::new(OutputForm::Packed), create_version(&later));
+        run_update(&output, &create_version(&earlier)).unwrap();
+        let mut content = earlier["a"].clone();
+        content[50_000] ^= u8::from(is_modified);
+        crash_after_replacement(&output, &version, true, || {
+            fs::write(&output.path, &content).unwrap();
+        });
+
+        run_update(&output, &version).unwrap();
+
+        assert!(output.read() == later["a"]);
+        let kept = fs::read(output.path.with_extension("kept-1")).ok();
+        assert!(kept == is_modified.then_some(content));
+    }
+}
+
+#[test]
+fn no_file_is_deleted_through_a_link_in_the_replaced_output() {
+    let [earlier, later] = [1, 2].map(|seed| generate_files(&[("d/a", seed, 1000)]));
+    let (output, version) = (create_tree_output(), create_version(&later));
+    run_update(&output, &create_version(&earlier)).unwrap();
+    let moved_path = output.directory.path().join("moved");
+    crash_after_replacement(&output, &version, true, || {
+        fs::rename(output.path.join("d"), &moved_path).unwrap();
+        std::os::unix::fs::symlink(&moved_path, output.path.join("d")).unwrap();
+    });
+
+    run_update(&output, &version).unwrap();
+
+    assert!(fs::read(output.path.with_extension("kept-1").join("d/a")).unwrap() == earlier["d/a"]);
+}
+
 #[test]
 fn overwrite_after_an_interrupted_update_does_not_write_through_its_links() {
     let output = create_tree_output();
@@ -318,6 +412,7 @@ fn random_updates_and_interruptions_leave_one_whole_version() {
                     .unwrap_or_else(|error| panic!("seed {seed}: {error}"));
                 installed = files.clone();
                 assert_output(&output, &installed);
+                assert_nothing_is_kept(&output);
             }
         }
     }

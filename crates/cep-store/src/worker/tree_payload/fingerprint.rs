@@ -46,7 +46,10 @@ impl TreePayload {
         Ok(total.into_inner())
     }
 
-    fn read_file_fingerprint(&self, file: &FileRecord) -> Result<Option<Fingerprint>, StoreError> {
+    pub(super) fn read_file_fingerprint(
+        &self,
+        file: &FileRecord,
+    ) -> Result<Option<Fingerprint>, StoreError> {
         let name = self.get_relative_path(file);
         let status = ignore_wrong_path(self.read_status(name));
         let status = status.or_else(|_| status.context("stat", &self.path.join(name)))?;

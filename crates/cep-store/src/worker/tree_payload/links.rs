@@ -55,7 +55,7 @@ impl TreePayload {
         })
     }
 
-    fn remove_file(&self, file: &FileRecord) -> Result<(), StoreError> {
+    pub(super) fn remove_file(&self, file: &FileRecord) -> Result<(), StoreError> {
         let name = self.get_relative_path(file);
         let result = unlinkat(&self.root, name, AtFlags::empty());
         Ok(result.context("remove", &self.path.join(name))?)

@@ -1,7 +1,8 @@
 //! Replaces the earlier output in one step, and recovers from a crash around that step.
 //!
 //! The payload is first renamed to `exchange-INODE`, so that the earlier output never has the name
-//! `payload`. After a crash, that entry is the future output if it still has that inode.
+//! `payload`. After a crash, that entry is the future output if it still has that inode. Where no
+//! exchange is possible, the earlier output is renamed to `output.previous`.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -17,34 +18,36 @@ use crate::worker::payload::Payload;
 use crate::worker::state::{OutputLock, StatePaths, StoredRequest, get_metadata, remove_path};
 
 const EXCHANGE_PREFIX: &str = "exchange-";
+const BACKUP_NAME: &str = "output.previous";
 
 impl OutputLock {
-    /// Durably makes the checked payload the output, and deletes the earlier one.
+    /// Durably makes the checked payload the output, and deletes what is unmodified of the earlier one.
     pub(in crate::worker) fn exchange_output(&self) -> Result<(), StoreError> {
         let paths = &self.paths;
         let payload = fs::metadata(&paths.payload).context("stat", &paths.payload)?;
-        // A file replaces another one in a single rename, and an index changes only without an output.
-        let needs_exchange = paths
-            .get_output_metadata()?
-            .is_some_and(|output| output.is_dir() || payload.is_dir())
-            && !self.has_output_index()?;
-        if !needs_exchange || !self.try_exchange(payload.ino())? {
-            self.install_output(&paths.payload, None)?;
+        let mut path = (paths.directory).join(format!("{EXCHANGE_PREFIX}{}", payload.ino()));
+        // An index changes only without an output.
+        let may_exchange = paths.get_output_metadata()?.is_some() && !self.has_output_index()?;
+        if !may_exchange || !self.try_exchange(&path)? {
+            path = paths.directory.join(BACKUP_NAME);
+            self.rename_to_output(&paths.payload, None, Some(&path))?;
         }
+        paths.remove_replaced_output(&path)?;
+        paths.remove_previous_state()?;
         remove_path(&paths.get_link_marker_path())
     }
 
-    /// Returns false if the file system cannot exchange two entries, as NFS and Lustre cannot.
-    fn try_exchange(&self, payload_inode: u64) -> Result<bool, StoreError> {
+    /// Moves the output to `path`. Returns false if the file system cannot exchange two entries, as NFS
+    /// and Lustre cannot.
+    fn try_exchange(&self, path: &Path) -> Result<bool, StoreError> {
         let paths = &self.paths;
-        let path = (paths.directory).join(format!("{EXCHANGE_PREFIX}{payload_inode}"));
         self.check_token()?;
         paths.cancellation.check_active()?;
         paths.remove_output_owner()?;
-        rename(&paths.payload, &path)?;
+        rename(&paths.payload, path)?;
         sync_directory(&paths.directory).context("fsync", &paths.directory)?;
-        if let Err(error) = renameat_with(CWD, &path, CWD, &paths.output, RenameFlags::EXCHANGE) {
-            rename(&path, &paths.payload)?;
+        if let Err(error) = renameat_with(CWD, path, CWD, &paths.output, RenameFlags::EXCHANGE) {
+            rename(path, &paths.payload)?;
             return match error {
                 Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP => Ok(false),
                 _ => Ok(Err(error).context("replace", &paths.output)?),
@@ -53,8 +56,7 @@ impl OutputLock {
         self.sync_directories()?;
         self.check_token()?;
         paths.mark_output_owner(self.get_open_request())?;
-        paths.remove_previous_state()?;
-        remove_path(&path).map(|()| true)
+        Ok(true)
     }
 }
 
@@ -86,7 +88,7 @@ impl StatePaths {
         remove_path(&marker_path)
     }
 
-    /// Reverts the renames of an update that has not replaced the output, or deletes what it has replaced.
+    /// Reverts the renames of an update that has not replaced the output, or removes what it has replaced.
     pub(super) fn recover_exchange(&self) -> Result<(), StoreError> {
         if get_metadata(&self.get_link_marker_path())?.is_none() {
             return Ok(());
@@ -96,14 +98,17 @@ impl StatePaths {
             let entry = entry.context("list", &self.directory)?;
             let (path, name) = (entry.path(), entry.file_name());
             let name = name.to_string_lossy();
-            if name == "replaced" && has_payload && get_metadata(&self.output)?.is_none() {
-                rename(&path, &self.output)?;
+            if name == BACKUP_NAME {
+                match has_payload && get_metadata(&self.output)?.is_none() {
+                    true => rename(&path, &self.output)?,
+                    false => self.remove_replaced_output(&path)?,
+                }
             } else if let Some(Ok(inode)) =
                 name.strip_prefix(EXCHANGE_PREFIX).map(str::parse::<u64>)
             {
                 match get_metadata(&path)?.is_some_and(|metadata| metadata.ino() == inode) {
                     true if !has_payload => rename(&path, &self.payload)?,
-                    _ => remove_path(&path)?,
+                    _ => self.remove_replaced_output(&path)?,
                 }
             }
         }

@@ -10,11 +10,13 @@
 //!
 //! The earlier output is only read, and its state stays as `request.previous` and `journal.previous`
 //! until the [`exchange`]. Each of its bytes is hashed just before that: the linked files by the final
-//! check of the payload, and the others against their own journal. See `journal/updating-outputs.md`.
+//! check of the payload, and the others against their own journal. The [`replaced_output`] is checked again
+//! as it is deleted. See `journal/updating-outputs.md`.
 
 mod comparison;
 mod earlier_output;
 mod exchange;
+mod replaced_output;
 mod reuse;
 
 use std::collections::HashSet;
