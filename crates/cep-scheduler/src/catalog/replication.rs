@@ -80,18 +80,7 @@ impl CatalogService {
                 task,
             } => {
                 let report = self.run_copy_task(version, node, task, CallError::Failed);
-                let report = report.await?;
-                // After a crash or with an old disk, the node reuses the number of a recorded repair copy.
-                let stale_copy = report.added_binding.as_ref().and_then(|binding| {
-                    self.raft.read(|state| {
-                        (state.catalog.get_repair_state()).find_copy(version, node, binding.number)
-                    })
-                });
-                if let Some(copy) = stale_copy {
-                    let command = RepairCommand::ForgetCopy(copy);
-                    self.propose(CatalogCommand::Repair(command)).await?;
-                }
-                Ok(CatalogReply::Copies(report))
+                report.await.map(CatalogReply::Copies)
             }
             ReplicationCall::ChangeSettings { dataset, change } => {
                 let command = RepairCommand::ChangeSettings { dataset, change };

@@ -35,6 +35,8 @@ pub(super) const EDGES_EXTENSION: &str = "edges";
 /// The bytes of a binding of pinned copies, and the second copy of its index.
 pub(super) const DATA_EXTENSION: &str = "data";
 pub(super) const MIRROR_EXTENSION: &str = "mirror";
+/// An empty file beside a binding that automatic repair has made, and so may delete.
+pub(super) const REPAIR_EXTENSION: &str = "repair";
 
 /// The limit of the files from which a node serves one segment after a seal. Each takes a binding.
 const MAX_SOURCES_PER_SEGMENT: usize = 8;

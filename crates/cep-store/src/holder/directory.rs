@@ -259,7 +259,8 @@ pub(super) fn is_version_file(path: &Path) -> bool {
         ("chain" | "health" | "missing" | "reservation", "") => true,
         (
             number,
-            "parts" | "hashes" | "segments" | "trees" | "backup" | "edges" | "data" | "mirror",
+            "parts" | "hashes" | "segments" | "trees" | "backup" | "edges" | "data" | "mirror"
+            | "repair",
         ) => number.parse::<u64>().is_ok(),
         (number, extension) if extension.starts_with(COPY_PREFIX) => number.parse::<u64>().is_ok(),
         _ => false,

@@ -16,7 +16,9 @@ use cep_layout::{NodeId, RangeSet, SegmentRecord};
 use cep_messages::pull::BlockRequest;
 use cep_proof::VerifiedBlock;
 
-use super::binding::{BoundSegment, DATA_EXTENSION, SealedRecords, TREES_EXTENSION};
+use super::binding::{
+    BoundSegment, DATA_EXTENSION, REPAIR_EXTENSION, SealedRecords, TREES_EXTENSION,
+};
 use super::directory::NodeDirectory;
 use super::download::{Download, SegmentGroups};
 use super::error::HolderError;
@@ -26,7 +28,7 @@ use super::scrub::SkippedCopies;
 use super::source_file::SourceFile;
 use super::store::HolderStore;
 use super::stored_tree::StoredTree;
-use crate::files::{get_parent_directory, sync_directory, sync_file};
+use crate::files::{get_parent_directory, sync_directory, sync_file, write_file};
 use crate::io_error::IoContext;
 
 /// Pinned copies leave a twentieth of their file system free. Unless automatic repair makes them,
@@ -77,6 +79,7 @@ struct StagedSegment {
 pub struct StagedCopies {
     directory: NodeDirectory,
     segments: Vec<StagedSegment>,
+    is_repair: bool,
     /// The sources that have not answered a pull.
     pub unreachable_sources: Vec<NodeId>,
     pub skipped_copies: SkippedCopies,
@@ -109,6 +112,7 @@ impl HolderStore {
         let mut staged = StagedCopies {
             directory: self.directory.clone(),
             segments: Vec::new(),
+            is_repair: *is_repair,
             unreachable_sources: Vec::new(),
             skipped_copies: SkippedCopies::default(),
             _exclusive: Box::new(exclusive),
@@ -197,6 +201,10 @@ impl StagedCopies {
             let path = trees_path.with_extension(extension);
             fs::rename(self.directory.get_pinning_path(extension), &path)
                 .context("create", &path)?;
+        }
+        if self.is_repair {
+            let path = trees_path.with_extension(REPAIR_EXTENSION);
+            write_file(&path, &[]).context("create", &path)?;
         }
         // Both ends of the renames are durable, so no later staging can truncate these files.
         for directory in [get_parent_directory(trees_path), self.directory.root()] {

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::binding::{
     BACKUP_EXTENSION, Binding, BoundSegment, DATA_EXTENSION, EDGES_EXTENSION, MIRROR_EXTENSION,
-    SEGMENTS_EXTENSION, TREES_EXTENSION,
+    REPAIR_EXTENSION, SEGMENTS_EXTENSION, TREES_EXTENSION,
 };
 use super::error::HolderError;
 use super::index_file::{list_numbered, read_optional_index, write_index};
@@ -107,6 +107,8 @@ impl HeldVersion {
             + 1;
         // A killed node may have left large files without an index.
         let _ = std::fs::remove_file(self.get_binding_path(number, EDGES_EXTENSION));
+        let marker_path = self.get_binding_path(number, REPAIR_EXTENSION);
+        ignore_not_found(std::fs::remove_file(&marker_path)).context("remove", &marker_path)?;
         Ok((number, self.get_binding_path(number, TREES_EXTENSION)))
     }
 
@@ -137,7 +139,7 @@ impl HeldVersion {
         Ok(())
     }
 
-    /// Removes the files of a binding that no segment uses. The indexes go last, so that the next
+    /// Removes the files of a binding that no segment uses. The indexes follow the data, so that the next
     /// binding completes an interrupted removal.
     pub(super) fn remove_binding_files(&self, number: u64) {
         for extension in [
@@ -147,6 +149,7 @@ impl HeldVersion {
             BACKUP_EXTENSION,
             MIRROR_EXTENSION,
             SEGMENTS_EXTENSION,
+            REPAIR_EXTENSION,
         ] {
             let path = self.get_binding_path(number, extension);
             if let Err(error) =

@@ -29,6 +29,11 @@ impl FetchBlocks for LocalFetcher<'_> {
 
 /// Publishes the file, and replaces it by a pinned copy in the binding 2.
 pub(super) fn pin_file(fixture: &mut Fixture, sealed: &Sealed) {
+    pin_copy(fixture, sealed, false);
+}
+
+/// Like [`pin_file`], on behalf of automatic repair if `is_repair`.
+pub(super) fn pin_copy(fixture: &mut Fixture, sealed: &Sealed, is_repair: bool) {
     fixture.publish(&fixture.describe_source(&[])).unwrap();
     let (store, records) = (&fixture.store, sealed.get_records());
     fixture.writer.bind_parts(&records).unwrap();
@@ -40,7 +45,7 @@ pub(super) fn pin_file(fixture: &mut Fixture, sealed: &Sealed) {
         &crate::holder::PinOptions {
             sources: vec![NodeId(1)],
             shared_segments: segments,
-            is_repair: false,
+            is_repair,
         },
         create_fetcher,
         &written_bytes,

@@ -2,7 +2,7 @@
 
 use cep_messages::replication::RunId;
 
-use super::orphans::pin_file;
+use super::orphans::{pin_copy, pin_file};
 use super::*;
 
 const PINNED_NUMBER: u64 = 2;
@@ -13,7 +13,7 @@ const OTHER_RUN: RunId = 2;
 fn create_prepared() -> (Fixture, Sealed) {
     let mut fixture = Fixture::new();
     let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
-    pin_file(&mut fixture, &sealed);
+    pin_copy(&mut fixture, &sealed, true);
     fs::remove_file(&fixture.path).unwrap();
     fixture.writer.prepare_deletion(VERSION, (0..1).into(), RUN);
     (fixture, sealed)
@@ -77,6 +77,24 @@ fn a_published_or_unprepared_segment_is_not_deleted() {
         assert_eq!(deleted_bytes.unwrap(), 0);
         assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
     }
+}
+
+#[test]
+fn a_requested_copy_with_the_number_of_a_repair_copy_is_not_deleted() {
+    let (fixture, sealed) = create_prepared();
+    // A crash has interrupted the deletion of the repair copy just before its end.
+    for name in ["2.data", "2.trees", "2.mirror", "2.segments"] {
+        fs::remove_file(fixture.get_version_path(name)).unwrap();
+    }
+    let mut fixture = fixture.restart();
+    fs::write(&fixture.path, &fixture.content).unwrap();
+    pin_file(&mut fixture, &sealed);
+    fixture.writer.prepare_deletion(VERSION, (0..1).into(), RUN);
+
+    let deleted_bytes = fixture.writer.delete_binding(VERSION, PINNED_NUMBER, RUN);
+
+    assert_eq!(deleted_bytes.unwrap(), 0);
+    assert!(fixture.get_version_path("2.data").exists());
 }
 
 #[test]

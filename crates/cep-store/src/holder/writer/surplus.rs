@@ -2,11 +2,15 @@
 //!
 //! The leader prepares it, commits it, and then orders it. The order is void if another run has
 //! examined one of its segments since the preparation, because that run may count on the copy.
+//!
+//! Only the node's own marker shows that repair has made a binding. The catalog knows it by its number,
+//! which the node reuses after a deletion or with an old disk.
 
 use cep_layout::{RangeSet, VersionId};
 use cep_messages::replication::RunId;
 
 use super::HolderWriter;
+use crate::holder::binding::REPAIR_EXTENSION;
 use crate::holder::error::HolderError;
 use crate::holder::version::HeldVersion;
 
@@ -33,8 +37,8 @@ impl HolderWriter {
         });
     }
 
-    /// Deletes the binding `number` if it has only pinned copies of the segments that `run` has
-    /// prepared. Returns their size.
+    /// Deletes the binding `number` if repair has made it, and it has only pinned copies of the segments
+    /// that `run` has prepared. Returns their size.
     pub fn delete_binding(
         &mut self,
         version: VersionId,
@@ -55,7 +59,8 @@ impl HolderWriter {
         let copies = Vec::from_iter(copies.filter(|copy| copy.binding_number == number));
         let is_deletable = (copies.iter())
             .all(|copy| copy.is_pinned() && prepared.segments.contains(copy.bound.id.into()));
-        if copies.is_empty() || !is_deletable {
+        let is_repair = held.get_binding_path(number, REPAIR_EXTENSION).exists();
+        if copies.is_empty() || !is_deletable || !is_repair {
             return Ok(0);
         }
         let mut remaining = HeldVersion::clone(&held);
