@@ -33,6 +33,7 @@ them, and a confirmation in every step of a loop would teach users to pass `--de
 These come from reading the code, and were not reproduced:
 
 - A file that is created between an update's last check and its exchange was deleted. That is [fixed](bugs/update-deletes-late-change.md).
-- The copies of a replaced or failed publication stay until their layer is removed.
+- The copies of a replaced or failed publication stayed until their layer was removed. The node now deletes those that no segment uses when it binds the
+  version, and those of a failed publication with it. A replaced one keeps them until the seal, since it returns if its successor fails.
 
 `xarray.testing.assert_identical` fails for a bare `Variable` of an alias, whose class is a subclass. Datasets compare as equal.

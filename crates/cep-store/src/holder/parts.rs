@@ -5,7 +5,7 @@
 //! A publication replaces only what the same [`Publisher`] has published. The parts of different
 //! publishers all stay current, so a seal compares them like those of different nodes.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -197,6 +197,12 @@ pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Resul
         preserve_parts(&mut publication.parts, &indexes, &path)?;
     }
     write_index(&path, &publication)
+}
+
+/// Returns the numbers of the publications in `directory`.
+pub(super) fn list_publications(directory: &Path) -> Result<BTreeSet<u64>, HolderError> {
+    let entries = list_numbered(directory, PARTS_EXTENSION)?;
+    Ok(entries.into_iter().map(|(number, _)| number).collect())
 }
 
 /// Returns whether `directory` has publications.

@@ -2,7 +2,8 @@
 //!
 //! The publisher makes such bytes a part of their own, and lists those parts in `incoming/ID.preserve`.
 //! The node copies each to `N.preserved-INDEX` when it adopts the publication. That copy is then the part's
-//! file like any other, except that the node deletes it with the part's segments.
+//! file like any other, except that the node deletes it with the part's segments. The copies of a
+//! failed publication go with it, and those of a replaced one at the seal, until which it may return.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -100,4 +101,13 @@ pub(super) fn locate_copy(path: &Path, directory: &Path) -> Option<PathBuf> {
     let is_copy = path.extension()?.to_str()?.starts_with(COPY_PREFIX)
         && path.parent()?.parent()?.ends_with("versions");
     is_copy.then(|| directory.join(path.file_name().unwrap_or_default()))
+}
+
+/// Returns the number of the publication of the copy at `path`, if it is one.
+pub(super) fn parse_copy_path(path: &Path) -> Option<u64> {
+    let (number, extension) = path.file_name()?.to_str()?.split_once('.')?;
+    number
+        .parse()
+        .ok()
+        .filter(|_| extension.starts_with(COPY_PREFIX))
 }

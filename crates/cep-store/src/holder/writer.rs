@@ -30,7 +30,7 @@ use super::index_file::{read_index, write_index};
 use super::part_tree::PartTree;
 use super::parts::{
     HASHES_EXTENSION, PartEntry, PartTable, Publication, adopt_publication, discard_publications,
-    has_publications, remove_publications,
+    has_publications, list_publications, remove_publications,
 };
 use super::pinned::StagedCopies;
 use super::preserved::read_preserved_indexes;
@@ -222,10 +222,13 @@ impl HolderWriter {
         let publications = self.get_table(version)?.publications.iter();
         let discarded = publications.filter(|(id, _)| is_discarded(id));
         let paths: Vec<_> = discarded.map(|(_, path)| path.clone()).collect();
-        if !paths.is_empty() {
-            self.tables.remove(&version);
+        if paths.is_empty() {
+            return Ok(());
         }
-        discard_publications(&paths)
+        self.tables.remove(&version);
+        discard_publications(&paths)?;
+        let remaining = list_publications(&self.get_version_directory(version))?;
+        self.remove_unused_copies(version, &remaining)
     }
 
     /// Lists the current parts from `start` on. Fails if the node lacks the space to bind them.
@@ -301,6 +304,7 @@ impl HolderWriter {
         self.store.unbound_versions.lock().remove(&version);
         self.store.open_children.lock().remove(&version);
         result?;
+        self.remove_unused_copies(version, &BTreeSet::new())?;
         remove_publications(&self.store.directory.get_version_directory(version))
     }
 

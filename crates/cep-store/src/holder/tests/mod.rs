@@ -6,6 +6,7 @@ mod copies;
 mod damage;
 mod fragments;
 mod orphans;
+mod preserved;
 mod publication;
 mod publication_model;
 mod requests;

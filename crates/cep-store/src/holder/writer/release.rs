@@ -6,17 +6,21 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 
-use cep_layout::{RangeSet, VersionInfo};
+use cep_layout::{RangeSet, VersionId, VersionInfo};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::HolderWriter;
+use super::removal::list_entries;
 use crate::holder::binding::{
     Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION,
 };
 use crate::holder::error::HolderError;
 use crate::holder::index_file::write_index;
+use crate::holder::preserved::parse_copy_path;
 use crate::holder::progress::record_progress;
-use crate::holder::version::{HeldVersion, is_stored_as_pinned, read_index_if_readable};
+use crate::holder::version::{
+    HeldVersion, is_stored_as_pinned, list_bindings, read_index_if_readable,
+};
 
 impl HolderWriter {
     /// Stops serving the published files of the `unused` segments of `layer`, and deletes the pinned
@@ -91,6 +95,37 @@ impl HolderWriter {
         self.store.set_version(layer.id, Some(version));
         self.store.record_health_change(layer.id);
         result
+    }
+
+    /// Deletes the copies of `--appendable` in the directory of `version` that no segment uses, except
+    /// those of `open_publications`.
+    pub(super) fn remove_unused_copies(
+        &self,
+        version: VersionId,
+        open_publications: &BTreeSet<u64>,
+    ) -> Result<(), HolderError> {
+        let directory = self.get_version_directory(version);
+        let mut paths = BTreeSet::from_iter(list_entries(&directory)?.into_iter().filter(|path| {
+            parse_copy_path(path).is_some_and(|number| !open_publications.contains(&number))
+        }));
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let mut unread_bindings = list_bindings(&directory)?;
+        if let Some(held) = self.store.get_version(version) {
+            unread_bindings.retain(|number| !held.binding_numbers.contains(number));
+            let copies = held.segments.values();
+            for path in copies.filter_map(|copy| held.locate_preserved_copy(&copy.bound)) {
+                paths.remove(&path);
+            }
+        }
+        // A binding without a readable index may use any of them.
+        for path in paths.iter().filter(|_| unread_bindings.is_empty()) {
+            record_progress();
+            // A copy that stays is removed with its layer.
+            let _ = std::fs::remove_file(path);
+        }
+        Ok(())
     }
 }
 

@@ -1,0 +1,58 @@
+//! When a node deletes its copies of `--appendable`.
+
+use super::*;
+use crate::holder::preserved::parse_copy_path;
+
+/// Publishes the content as a Zarr metadata file, which the node copies whole.
+fn publish_appendable(fixture: &mut Fixture) -> PublicationId {
+    let path = fixture.directory.path().join("zarr.json");
+    fs::write(&path, &fixture.content).unwrap();
+    let source = PublicationSource {
+        path,
+        file_name: Some("a".to_owned()),
+        appends: Some(Appends::default()),
+        ..Default::default()
+    };
+    let staged = fixture.stage(&source).unwrap();
+    (fixture.writer.adopt_publication(VERSION, staged.id)).unwrap();
+    staged.id
+}
+
+/// Returns the number of the publication of each copy.
+fn list_copies(fixture: &Fixture) -> Vec<u64> {
+    let entries = fs::read_dir(fixture.get_version_path("")).unwrap();
+    let mut numbers = Vec::from_iter(entries.filter_map(|it| parse_copy_path(&it.unwrap().path())));
+    numbers.sort_unstable();
+    numbers
+}
+
+#[test]
+fn the_seal_deletes_the_copies_of_a_replaced_publication() {
+    let mut fixture = Fixture::new();
+    publish_appendable(&mut fixture);
+    fixture.content[0] ^= 1;
+    publish_appendable(&mut fixture);
+    assert_eq!(list_copies(&fixture), [1, 2]);
+
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+
+    assert_eq!(list_copies(&fixture), [2]);
+    assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn a_discarded_publication_loses_its_copies_and_its_predecessor_is_served() {
+    let mut fixture = Fixture::new();
+    let recorded = publish_appendable(&mut fixture);
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    fixture.content[0] ^= 1;
+    publish_appendable(&mut fixture);
+    fixture.content[0] ^= 1;
+
+    (fixture.writer.retain_publications(VERSION, &[recorded])).unwrap();
+
+    assert_eq!(list_copies(&fixture), [1]);
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    assert_eq!(fixture.find_missing_bytes(&sealed), []);
+}
