@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Host;
+use crate::host::Host;
 use crate::receivers::{Receivers, Upstream};
 
 /// A credential without a task keeps its connections and its relays for this long.

@@ -11,13 +11,15 @@
 mod cache;
 mod connection;
 mod credentials;
+mod fetches;
+mod host;
 mod memory_limit;
+mod read_versions;
 mod reads;
 mod receivers;
 mod removals;
 mod subscription;
 
-use std::net::SocketAddr;
 use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -28,16 +30,15 @@ use cep_session::address::{bind_worker_listener, find_advertised_ip};
 use cep_session::{Error, ErrorKind, PeerOptions, SchedulerClient};
 use cep_transport::Config;
 use cep_transport::executor::Executor;
-use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use cache::Cache;
 pub use cache::{DiskOptions, MIN_CACHE_BYTES};
 pub use cep_session::agent::AgentAddress;
 use credentials::Credentials;
+use fetches::Fetches;
+use host::{Host, Subscriptions};
 pub use memory_limit::select_cache_memory;
-use reads::Fetches;
-use subscription::Subscriptions;
 
 /// The longest interval at which it checks whether it is idle.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -52,21 +53,6 @@ pub struct AgentOptions {
     /// Whether it accepts the tasks of other users.
     pub serves_all_users: bool,
     pub peer: PeerOptions,
-}
-
-/// What all tasks share, whatever their credentials are.
-struct Host {
-    cache: Arc<Cache>,
-    subscriptions: Subscriptions,
-    fetches: Fetches,
-    read_versions: removals::ReadVersions,
-    /// The range server and its address, once a leader has been found. Without relaying, it is none.
-    relay: tokio::sync::SetOnce<Option<(RangeServer, SocketAddr)>>,
-    /// The number of receivers whose tasks lack bytes.
-    active_receiver_count: AtomicUsize,
-    peer: PeerOptions,
-    /// Runs the connections to sources and to the receivers that it relays to.
-    data_runtime: Handle,
 }
 
 /// Serves the tasks that connect to `listener`. Returns after the idle timeout, and fails if the

@@ -5,54 +5,29 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use cep_core::source_choice::Source;
-use cep_layout::{LEAF_BYTES, RangeSet, SegmentId, VersionId};
+use cep_layout::{LEAF_BYTES, RangeSet};
 use cep_messages::pull::{BlockOutcome, BlockRequest, MAX_PULL_LEAF_COUNT};
 use cep_messages::share::Share;
 use cep_peer::internal::agent_protocol::{ReadReply, ReadRequest};
-use cep_peer::internal::{FetchCounts, Refusal, create_direct_fetch};
+use cep_peer::internal::{FetchCounts, FetchRefusal, create_direct_fetch};
 use cep_proof::{Anchors, Tree, TreeSource, get_leaves};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
 use cep_session::run_blocking;
 use cep_store::cache::BlockList;
-use cep_transport::{Error, RateLimiter};
-use futures_util::future::{BoxFuture, Shared, join_all};
+use cep_transport::Error;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use crate::cache::{Block, collect_contents};
 use crate::credentials::Credential;
+use crate::fetches::{FetchResult, SharedFetch};
 
 /// The limits of the reads of one client that wait for holders, or whose replies it has yet to read. Those
 /// are copies, so a paused client keeps no slab of the cache in memory.
 const MAX_PENDING_READ_COUNT: usize = 4096;
 const MAX_PENDING_LEAF_COUNT: u64 = 4 * MAX_PULL_LEAF_COUNT;
-
-type FetchResult = (Result<Arc<Block>, Refusal>, FetchCounts);
-type SharedFetch = Shared<BoxFuture<'static, FetchResult>>;
-/// A fetch and its leaves.
-type RunningFetch = (RangeSet, SharedFetch);
-
-/// The running fetches. Together they get the part of the host's download limit that one receiver has.
-pub(crate) struct Fetches {
-    by_segment: Mutex<FxHashMap<(VersionId, SegmentId), Vec<RunningFetch>>>,
-    limiter: RateLimiter,
-}
-
-impl Fetches {
-    pub fn new(download_limit: Option<u64>) -> Self {
-        Self {
-            by_segment: Mutex::default(),
-            limiter: RateLimiter::new(download_limit),
-        }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.by_segment.lock().is_empty()
-    }
-}
 
 /// Answers reads until the task closes the connection.
 pub(crate) async fn serve_reads(
@@ -94,7 +69,7 @@ async fn read_block(credential: &Arc<Credential>, request: ReadRequest) -> (Read
     let offsets = Tree::new(&request.segment.extent).get_offsets(&request.leaves);
     let blocks = match get_leaves(&offsets) == request.leaves {
         true => collect_blocks(credential, &request, &mut counts).await,
-        false => Err(Refusal::Exhausted),
+        false => Err(FetchRefusal::Exhausted),
     };
     let data = blocks.map(|blocks| {
         let mut data = Vec::new();
@@ -122,7 +97,7 @@ async fn collect_blocks(
     credential: &Arc<Credential>,
     request: &Arc<ReadRequest>,
     counts: &mut FetchCounts,
-) -> Result<Vec<Arc<Block>>, Refusal> {
+) -> Result<Vec<Arc<Block>>, FetchRefusal> {
     let (host, key) = (&credential.host, (request.version, request.segment.id));
     let find_missing = |blocks: &[Arc<Block>]| {
         request
@@ -175,7 +150,7 @@ async fn collect_blocks(
     find_missing(&blocks)
         .is_empty()
         .then_some(blocks)
-        .ok_or(Refusal::Busy)
+        .ok_or(FetchRefusal::Busy)
 }
 
 /// Fetches `leaves` in a task of its own, since other reads may wait for them.
@@ -198,7 +173,7 @@ fn start_fetch(
         result
     });
     let result =
-        task.map(|result| result.unwrap_or((Err(Refusal::Exhausted), FetchCounts::default())));
+        task.map(|result| result.unwrap_or((Err(FetchRefusal::Exhausted), FetchCounts::default())));
     result.boxed().shared()
 }
 

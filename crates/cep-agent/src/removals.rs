@@ -4,40 +4,22 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId};
+use cep_layout::{SegmentRecord, Selection, SelectionItem};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_session::{Error, ErrorKind, SchedulerClient, catalog};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 
-use crate::Host;
+use crate::host::Host;
 
 /// The interval at which the agent asks whether the versions in its cache still exist.
 const REMOVAL_CHECK_INTERVAL: Duration = Duration::from_secs(20);
-/// The limit of the versions that one check takes from [`ReadVersions`].
-const MAX_READ_VERSION_COUNT: usize = 1024;
-
-/// The catalog IDs of the direct reads since the last check, each with the ID of its chain. The cache
-/// knows only the latter, which outlasts the removal of one version. The leader ends other requests.
-#[derive(Default)]
-pub(crate) struct ReadVersions(Mutex<FxHashMap<VersionId, VersionId>>);
-
-impl ReadVersions {
-    pub fn record_read(&self, catalog_id: VersionId, chain: VersionId) {
-        let mut chains = self.0.lock();
-        if chains.len() < MAX_READ_VERSION_COUNT {
-            chains.insert(catalog_id, chain);
-        }
-    }
-}
 
 pub(crate) async fn forget_removed_versions(host: &Host, client: &SchedulerClient) -> Infallible {
     let first_byte = Selection::new([SelectionItem::new(0, Some((0..1).into()))]);
     let (cache, selection) = (&host.cache, Arc::new(first_byte.expect("it has a byte")));
     loop {
         sleep(REMOVAL_CHECK_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
-        let chains = std::mem::take(&mut *host.read_versions.0.lock());
+        let chains = host.read_versions.take_chains();
         for (catalog_id, chain) in chains {
             let reply = catalog::fetch_records(client, catalog_id, &selection).await;
             if reply.is_err_and(|error| error.kind() == ErrorKind::NotFound) {

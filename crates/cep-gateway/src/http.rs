@@ -10,9 +10,10 @@ use hyper::header::LOCATION;
 
 use crate::object::ObjectReader;
 use crate::response::{
-    Rejection, Request, Response, build_response, check_method, set_header, stream_body,
+    Rejection, Request, Response, build_response, check_method, decode_path, set_header,
+    stream_body,
 };
-use crate::text::{decode_path, encode_path, escape_markup};
+use crate::text::{encode_path, escape_markup};
 
 const HTML_TYPE: &str = "text/html; charset=utf-8";
 const INDEX_START: &str = "<!DOCTYPE html>\n<title>cep</title>\n";

@@ -1,5 +1,6 @@
 //! Response bodies, and the statuses of failures.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
 use hyper::header::{ALLOW, CONTENT_LENGTH, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use percent_encoding::percent_decode_str;
 
 use crate::text::escape_markup;
 
@@ -130,4 +132,9 @@ pub fn check_method(request: &Request) -> Result<(), Rejection> {
 
 pub fn get_header(request: &Request, name: impl hyper::header::AsHeaderName) -> Option<&str> {
     request.headers.get(name)?.to_str().ok()
+}
+
+pub fn decode_path(path: &str) -> Result<Cow<'_, str>, Rejection> {
+    (percent_decode_str(path).decode_utf8())
+        .map_err(|_| Rejection::invalid("the path is not valid UTF-8"))
 }

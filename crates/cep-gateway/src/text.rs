@@ -1,11 +1,8 @@
 //! The encodings of names in URLs, XML and HTML.
 
-use std::borrow::Cow;
 use std::fmt::{Display, Write};
 
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-
-use crate::response::Rejection;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// Everything but the unreserved characters of RFC 3986.
 const COMPONENT_SET: &AsciiSet = &NON_ALPHANUMERIC
@@ -21,11 +18,6 @@ pub fn encode_component(text: &str) -> impl Display {
 
 pub fn encode_path(path: &str) -> impl Display {
     utf8_percent_encode(path, PATH_SET)
-}
-
-pub fn decode_path(path: &str) -> Result<Cow<'_, str>, Rejection> {
-    (percent_decode_str(path).decode_utf8())
-        .map_err(|_| Rejection::invalid("the path is not valid UTF-8"))
 }
 
 /// Escapes `text` for the content or an attribute of an XML or HTML element.

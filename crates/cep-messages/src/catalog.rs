@@ -11,11 +11,11 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::log::UnixSeconds;
 use crate::publication::{LayoutHash, PartNumber, PublicationId, Task, TaskId, TaskResult};
 use crate::replication::{
     BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
 };
+use crate::time::UnixSeconds;
 
 /// The limit of the paths in one [`CatalogCall::Resolve`].
 pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;

@@ -2,6 +2,7 @@
 
 pub mod admin;
 pub mod cache;
+mod call_error;
 pub mod catalog;
 mod codec;
 pub mod dispatch;
@@ -20,5 +21,6 @@ pub mod revocation;
 pub mod session;
 pub mod share;
 pub mod text;
+mod time;
 
 pub use codec::{DecodeError, PROTOCOL_VERSION, decode, encode, encode_in_chunks, encode_into};

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::call_error::CallError;
 use crate::catalog::{CatalogCommand, CatalogReply};
 use crate::revocation::UnixMilliseconds;
-use crate::session::{CallError, HolderRegistration, InstanceId, Outcome, WorkerRegistration};
-
-/// The leader's wall clock in seconds since the Unix epoch. It is used for status output.
-pub type UnixSeconds = u64;
+use crate::session::{HolderRegistration, InstanceId, Outcome, WorkerRegistration};
+pub use crate::time::UnixSeconds;
 
 /// For how long the leader of `term` has been serving, by its monotonic clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,10 +10,10 @@ use std::str::FromStr;
 use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
 use serde::{Deserialize, Serialize};
 
+use crate::call_error::CallError;
 use crate::part_list::PartList;
 pub use crate::part_list::PartSummary;
 use crate::replication::{CopyReport, CopyTask};
-use crate::session::CallError;
 
 /// One run of `cep publish`: random, chosen by the publisher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

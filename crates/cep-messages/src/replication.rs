@@ -13,13 +13,19 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::admin::FileRange;
 use crate::repair::{PinnedBinding, SettingsChange};
 
 /// A segment lies within one aligned window of this many groups.
 pub const GROUPS_PER_SEGMENT: u64 = MAX_SEGMENT_BYTES / GROUP_BYTES;
 /// The most entries in [`RangeSummary::first_ranges`].
 pub const MAX_SUMMARY_RANGE_COUNT: usize = 20;
+
+/// A range of offsets in one file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileRange {
+    pub file: String,
+    pub offsets: Range<u64>,
+}
 
 /// A call about the copies of sealed versions. Each variant names its
 /// [`CatalogReply`](crate::catalog::CatalogReply).

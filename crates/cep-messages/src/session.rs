@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminCall, AdminReply};
 use crate::cache::{CacheCommand, CacheReport};
+pub use crate::call_error::CallError;
 use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::epoch::Epoch;
@@ -180,32 +181,6 @@ pub enum Reply {
     Finished,
     Catalog(Box<CatalogReply>),
     Admin(AdminReply),
-}
-
-/// Why a call or a log command failed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum CallError {
-    /// The arguments are wrong; repeating the call cannot succeed.
-    #[error("{0}")]
-    Invalid(String),
-    /// The credential does not permit the call.
-    #[error("permission denied: {0}")]
-    Denied(String),
-    /// The version, file or request does not exist.
-    #[error("{0}")]
-    NotFound(String),
-    /// A temporary condition, such as an election or a limit. The call may have taken effect.
-    #[error("{0}")]
-    Retry(String),
-    /// A node could not do its part of the call, for example because its disk is full.
-    #[error("{0}")]
-    Failed(String),
-    /// The incarnation was abandoned, or a later registration has replaced it.
-    #[error("{0}")]
-    IncarnationEnded(String),
-    /// A special case of `NotFound`: the name was sealed and then removed.
-    #[error("{0}")]
-    VersionRemoved(String),
 }
 
 /// A random number per session of a process. Registering twice with it yields one incarnation.

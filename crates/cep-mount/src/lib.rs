@@ -2,6 +2,7 @@
 
 mod filesystem;
 mod inodes;
+mod options;
 mod reader_thread;
 mod signals;
 mod split_reads;
@@ -15,20 +16,10 @@ use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter
 use tokio::sync::oneshot;
 
 use filesystem::{Adapter, Filesystem};
+pub use options::MountOptions;
 
 /// The limit of the threads that receive requests, and copy cached bytes to their readers.
 const MAX_THREAD_COUNT: usize = 8;
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct MountOptions {
-    /// Whether other users may read the mount, with the credential of this process.
-    pub allows_other_users: bool,
-    /// Whether `read` calls use the kernel's page cache. Repeated and very small reads are then much
-    /// faster, and `MAP_SHARED` works before Linux 6.6. It is off by default, because a call that
-    /// reaches lost bytes then returns short, and the NetCDF library fills the rest with zeros. Turn
-    /// it on for readers that repeat a short read. See `journal/mount-and-gateway.md`.
-    pub uses_page_cache: bool,
-}
 
 /// A mounted file system. Dropping it unmounts it.
 pub struct Mount {

@@ -12,7 +12,7 @@ use cep_layout::{NodeId, SegmentRecord};
 use cep_messages::catalog::RecordPage;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
 use cep_messages::share::Share;
-use cep_peer::internal::{Lane, Pool, Refusal, Replicas, Response, select_read_ahead};
+use cep_peer::internal::{FetchRefusal, Pool, Replicas, Response, TrafficClass, select_read_ahead};
 use cep_proof::{Block, ProofError, Tree};
 use cep_store::holder::{FetchBlocks, record_progress};
 use cep_transport::RateLimiter;
@@ -207,7 +207,7 @@ async fn fetch_response(
     awaits_return: bool,
 ) -> Option<(Source, Response)> {
     let (blocks, started_at) = (pull.blocks.clone(), pool.get_origin().elapsed());
-    let (mut fetch, mut wait) = (pool.create_fetch(Lane::Bulk, pull, sources), None);
+    let (mut fetch, mut wait) = (pool.create_fetch(TrafficClass::Bulk, pull, sources), None);
     let mut incomplete = None;
     let (source, response) = loop {
         match fetch.next_response().await {
@@ -218,7 +218,7 @@ async fn fetch_response(
             }
             Ok(answer) => break answer,
             Err(_) if incomplete.is_some() => return incomplete,
-            Err(Refusal::Exhausted) if !awaits_return => return None,
+            Err(FetchRefusal::Exhausted) if !awaits_return => return None,
             Err(_) => {}
         }
         let wait = wait.get_or_insert_with(|| {

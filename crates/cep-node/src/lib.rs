@@ -134,7 +134,7 @@ async fn serve_store(
         options.disk_timeout,
         options.peer.download_limit,
     );
-    let mut holder = session::Holder {
+    let mut holder = session::NodeServices {
         store,
         server,
         stages,

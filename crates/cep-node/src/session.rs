@@ -22,7 +22,7 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_TABLE_BYTES: usize = 1 << 20;
 
 /// The parts of a node that its session reports on and commands.
-pub(super) struct Holder {
+pub(super) struct NodeServices {
     pub store: Arc<HolderStore>,
     pub server: RangeServer,
     pub stages: Stages,
@@ -30,7 +30,7 @@ pub(super) struct Holder {
     pub address: SocketAddr,
 }
 
-impl Holder {
+impl NodeServices {
     /// Keeps the session with whichever replica leads, and returns the reason for its end.
     pub(super) async fn run_session(
         &mut self,

@@ -38,7 +38,7 @@ pub use transfer::{
 pub mod internal {
     pub use crate::agent::{buffer as agent_buffer, protocol as agent_protocol};
     pub use crate::client::create_direct_fetch;
-    pub use crate::pool::{FetchCounts, Lane, Pool, Refusal, Replicas, Response};
+    pub use crate::pool::{FetchCounts, FetchRefusal, Pool, Replicas, Response, TrafficClass};
     pub use crate::pull::Receiver;
     pub use crate::source::select_read_ahead;
     pub use crate::transfer::{Attachment, AttachmentEvent, Holders, Stages, enable_write_monitor};

@@ -44,7 +44,7 @@ pub struct Exclusion {
 }
 
 #[derive(Debug, Default)]
-pub struct History {
+pub struct SourceHistory {
     /// The recent sources, and the receivers that have found this peer near, latest last.
     connections: Vec<PeerKey>,
     /// The last round trip of each of `connections`.
@@ -71,7 +71,7 @@ pub struct History {
     pub rerouted_until: f64,
 }
 
-impl History {
+impl SourceHistory {
     pub fn get_connections(&self) -> &[PeerKey] {
         &self.connections
     }
@@ -247,14 +247,15 @@ mod tests {
 
     #[test]
     fn only_a_round_trip_far_above_the_latest_ones_is_a_path_delay() {
-        let (mut history, mut keys) = (History::default(), SlotMap::<PeerKey, ()>::with_key());
+        let (mut history, mut keys) =
+            (SourceHistory::default(), SlotMap::<PeerKey, ()>::with_key());
         let [near, far, unmeasured] = [(); 3].map(|()| keys.insert(()));
         for (source, round_trip_s) in [(near, 0.125), (far, 0.875)] {
             history.record_connection(source);
             history.record_round_trip(source, round_trip_s);
         }
         history.record_connection(near);
-        let get_delays = |history: &History| {
+        let get_delays = |history: &SourceHistory| {
             [near, far, unmeasured].map(|source| history.get_path_delay_s(source))
         };
         assert_eq!(get_delays(&history), [0.0, 0.625, 0.25]);

@@ -11,7 +11,7 @@ use slotmap::SecondaryMap;
 use crate::admission::Gates;
 use crate::assignments::{ActiveAssignment, Assignments};
 use crate::caches::Caches;
-use crate::history::History;
+use crate::history::SourceHistory;
 use crate::index::{DemandIndex, Request, Role};
 use crate::jobs::Jobs;
 use crate::leader_load::LeaderLoad;
@@ -74,7 +74,7 @@ pub struct State {
     pub network: Network,
     pub assignments: Assignments,
     pub gates: Gates,
-    pub histories: SecondaryMap<PeerKey, History>,
+    pub histories: SecondaryMap<PeerKey, SourceHistory>,
     pub outputs: VecDeque<(PeerId, Output)>,
     first_copy_bytes: SecondaryMap<PeerKey, u64>,
     /// The source of assignment IDs, ranks and stage IDs.
@@ -138,7 +138,7 @@ impl State {
             request.prefers_caches = self.caches.count_caches(request.version) > 0;
             self.jobs.add_receiver(key, request.share);
             self.index.add_request(key, request);
-            self.histories.insert(key, History::default());
+            self.histories.insert(key, SourceHistory::default());
             self.gates.add_receiver(self.now, key, holder);
         } else if let Some(holder) = peer.node.zip(peer.address) {
             self.gates.add_node(self.now, holder, &self.settings);

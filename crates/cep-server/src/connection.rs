@@ -10,7 +10,6 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, PeerId, VersionId};
-use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{
     Absence, BlockRequest, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_BLOCK_COUNT,
     MAX_PULL_LEAF_COUNT, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, MAX_TEST_LEAF_COUNT,
@@ -27,21 +26,20 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::contention::WaitingConnection;
-use super::listener::SharedUsage;
 use super::memory::{ConnectionMemory, Reservation};
-use super::origin::RelayOrigin;
+use super::relay;
 use super::response::Response;
-use super::send_queue::{Ticket, TicketKey};
-use super::{Origin, ServerState, count_pull_bytes, relay};
-use crate::demand::{Addresses, Decision};
+use super::send_queue::Ticket;
+use crate::connection_usage::SharedUsage;
+use crate::demand::Decision;
+use crate::pending_pull::{Outcome, PendingPull, Stage};
+use crate::send_queue::count_pull_bytes;
+use crate::state::{Origin, ServerState};
 
 /// A pull that waits this long for a holder's disk or link is reported to its receiver as deferred.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(5);
 /// The interval at which a waiting optional pull checks whether the server has become busy.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(25);
-/// A busy cache refuses only a pull that has waited this long. Its readers are already spread over
-/// the idle nodes, and a scheduled request costs more than a short queue.
-const MAX_CACHE_WAIT: Duration = Duration::from_millis(500);
 /// A connection whose receiver keeps it busy yields to other tasks and to the timers after this long.
 const MAX_POLL_DURATION: Duration = Duration::from_millis(2);
 /// A connection is closed, which frees its responses, when its receiver takes no byte for this long.
@@ -59,47 +57,10 @@ enum ServeError {
     WriteTimeout,
 }
 
-/// How far a pull is from its response.
-enum Stage {
-    /// It waits for a relay's own source, or for a disk.
-    Waiting(AbortHandle),
-    /// It waits for the link. The relay may yet receive more of the blocks with these indexes.
-    Relayed(Arc<dyn RelayOrigin>, Vec<usize>),
-    /// It has been read, and waits for the link.
-    Read(Response, Option<Reservation>),
-}
-
-struct PendingPull {
-    pull: Arc<Pull>,
-    key: TicketKey,
-    received_at: Instant,
-    /// When to report it as deferred, unless that has been done.
-    defer_at: Option<Instant>,
-    /// Whether `defer_at` is set only after a relay has read the response, which it may send at once.
-    is_deferral_postponed: bool,
-    stage: Stage,
-    is_cancelled: bool,
-}
-
-impl PendingPull {
-    fn is_refusable(&self, now: Instant) -> bool {
-        let is_cached = self.pull.source.is_some_and(is_cache_peer);
-        self.pull.is_optional && (!is_cached || now >= self.received_at + MAX_CACHE_WAIT)
-    }
-}
-
-/// The result of an operation that runs concurrently with its connection.
-enum Outcome {
-    Advanced(TicketKey, Stage),
-    /// The leader has named the caches of a pull that is not pending, or has named none.
-    Referred(Arc<Pull>, Option<Addresses>),
-    Reply(FromSource),
-}
-
 /// A request to verify the source's own copy of a block. It is the last of its connection.
 struct Check {
     version: VersionId,
-    source: Option<PeerId>,
+    pub(crate) source: Option<PeerId>,
     block: BlockRequest,
 }
 

@@ -1,6 +1,7 @@
 //! The range server that holders and workers share: it answers pulls with blocks and proofs.
 
 mod connection;
+mod connection_usage;
 mod contention;
 mod demand;
 mod disk;
@@ -10,19 +11,19 @@ mod lease;
 mod listener;
 mod memory;
 mod origin;
+mod pending_pull;
 mod relay;
 mod response;
 mod send_queue;
 mod socket;
+mod state;
 
-use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cep_layout::{NodeId, PeerId, VersionId};
-use cep_messages::cache::is_cache_peer;
 use cep_messages::dispatch::UploadLoad;
-use cep_messages::pull::{Absences, FromSource, ProbeReply, Pull};
+use cep_messages::pull::Absences;
 use cep_session::PeerOptions;
 use cep_store::holder::HolderStore;
 use cep_transport::Endpoint;
@@ -37,71 +38,13 @@ use lease::LeaseRenewal;
 use memory::ServerMemory;
 pub use origin::{CacheOrigin, RelayOrigin};
 use send_queue::SendQueue;
+use state::ServerState;
 
 /// Accepts connections until its last clone is dropped.
 #[derive(Clone)]
 pub struct RangeServer {
     state: Arc<ServerState>,
     _listener_task: Arc<AbortOnDropHandle<()>>,
-}
-
-struct ServerState {
-    endpoint: Endpoint,
-    holder: OnceLock<(NodeId, DiskSource)>,
-    cache: OnceLock<Arc<dyn CacheOrigin>>,
-    /// The stages of a holder by peer ID, or the only receiver of a worker under no ID.
-    relays: Mutex<HashMap<Option<PeerId>, Arc<dyn RelayOrigin>>>,
-    send_queue: SendQueue,
-    contention: Contention,
-    memory: ServerMemory,
-    lease_renewal: LeaseRenewal,
-}
-
-/// Where the blocks of a pull come from.
-enum Origin<'a> {
-    Holder(&'a DiskSource),
-    Cache(&'a Arc<dyn CacheOrigin>),
-    Relay(Arc<dyn RelayOrigin>),
-    None,
-}
-
-impl ServerState {
-    fn find_origin(&self, source: Option<PeerId>) -> Origin<'_> {
-        if source.is_some_and(is_cache_peer) {
-            return self.cache.get().map_or(Origin::None, Origin::Cache);
-        }
-        let relays = self.relays.lock();
-        match (relays.get(&source).or(relays.get(&None)), self.holder.get()) {
-            (Some(relay), _) => Origin::Relay(relay.clone()),
-            (None, Some((_, holder))) => Origin::Holder(holder),
-            (None, None) => Origin::None,
-        }
-    }
-
-    /// Returns whether a request that names `node`, or no node, is meant for this process.
-    fn is_addressed(&self, node: Option<NodeId>) -> bool {
-        node.is_none() || node == self.holder.get().map(|&(own, _)| own)
-    }
-
-    /// Returns the reply to [`ToSource::ListHoldings`](cep_messages::pull::ToSource::ListHoldings).
-    async fn list_holdings(&self, version: VersionId, node: Option<NodeId>) -> FromSource {
-        match self.holder.get().filter(|_| self.is_addressed(node)) {
-            Some((_, disk)) => FromSource::Absences(disk.absences.list_absences(version).await),
-            None => FromSource::ProbeReply(self.get_probe_reply()),
-        }
-    }
-
-    fn get_absence_revision(&self) -> Option<u32> {
-        self.holder.get()?.1.absences.get_revision()
-    }
-
-    /// Returns the reply to a probe or a ping.
-    fn get_probe_reply(&self) -> ProbeReply {
-        ProbeReply {
-            node: self.holder.get().map(|&(node, _)| node),
-            absence_revision: self.get_absence_revision(),
-        }
-    }
 }
 
 impl RangeServer {
@@ -195,12 +138,4 @@ impl RangeServer {
             disk.absences.record_attachment();
         }
     }
-}
-
-/// Returns the bytes of the leaves of `pull`, saturating.
-fn count_pull_bytes(pull: &Pull) -> u64 {
-    let counts = pull.blocks.iter().map(|block| block.leaves.count());
-    counts
-        .fold(0, u64::saturating_add)
-        .saturating_mul(cep_layout::LEAF_BYTES)
 }

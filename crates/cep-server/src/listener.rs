@@ -11,7 +11,9 @@ use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use super::{ServerState, connection};
+use super::connection;
+use crate::connection_usage::{SharedUsage, Usage};
+use crate::state::ServerState;
 
 /// The limit of the inbound connections of a worker, which must stay below 256 descriptors.
 const MAX_WORKER_CONNECTION_COUNT: usize = 128;
@@ -19,17 +21,6 @@ const MAX_WORKER_CONNECTION_COUNT: usize = 128;
 const MAX_HOLDER_CONNECTION_COUNT: usize = 32_768;
 /// The pause after a failed accept, such as for lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-
-/// What a connection shares with the listener.
-pub(super) struct Usage {
-    /// The time of its last request or of its handshake. An unfinished handshake counts as used at
-    /// its start: closing it first would only repeat it.
-    pub used_at: Instant,
-    /// Set before the listener drops its task to make room for another.
-    pub is_evicted: bool,
-}
-
-pub(super) type SharedUsage = Arc<Mutex<Usage>>;
 
 pub(super) async fn accept_connections(listener: TcpListener, state: Arc<ServerState>) {
     let (end_sender, mut ended_ids) = mpsc::unbounded_channel();

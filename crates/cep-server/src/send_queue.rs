@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::count_pull_bytes;
 use super::drain_meter::DrainMeter;
 use super::interface_meter::InterfaceMeter;
 use super::socket::get_device_queue_bytes;
@@ -450,4 +449,12 @@ impl Drop for BusyRead<'_> {
         state.read_count -= 1;
         state.update_busy_time();
     }
+}
+
+/// Returns the bytes of the leaves of `pull`, saturating.
+pub(crate) fn count_pull_bytes(pull: &Pull) -> u64 {
+    let counts = pull.blocks.iter().map(|block| block.leaves.count());
+    counts
+        .fold(0, u64::saturating_add)
+        .saturating_mul(cep_layout::LEAF_BYTES)
 }

@@ -2,14 +2,37 @@
 
 use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr};
+use std::str::FromStr;
 use std::time::Duration;
 
 use cep_layout::{Location, parse_size};
 use cep_messages::share::JobName;
 use cep_transport::{AddressError, is_ip_text, resolve_server_address, resolves_to};
 
-use crate::agent::AgentMode;
 use crate::{Error, ErrorKind};
+
+/// Whether a client uses an agent: the value of `CEP_AGENT`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AgentMode {
+    /// If one is running.
+    #[default]
+    Use,
+    /// It starts one if none is running.
+    Start,
+    Off,
+}
+
+impl FromStr for AgentMode {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "start" => Ok(Self::Start),
+            "off" => Ok(Self::Off),
+            _ => Err("expected start, off or nothing"),
+        }
+    }
+}
 
 /// Where a peer is and listens, and how fast it may transfer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

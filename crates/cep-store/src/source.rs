@@ -6,7 +6,7 @@ use cep_layout::{RangeSet, RequestLayout, SegmentId, VersionId};
 use cep_messages::pull::{BlockOutcome, BlockRequest};
 use cep_proof::Anchors;
 
-use crate::worker::{WorkerStore, WriteError};
+use crate::worker::WriteError;
 
 /// A store that serves blocks with their proofs. Its methods block on disk I/O.
 pub trait BlockSource: Send + Sync {
@@ -81,32 +81,5 @@ pub trait BlockStore: BlockSource {
         WrittenBlocks::write_each(blocks, |block| {
             self.write_block(block.request, block.served, block.payload)
         })
-    }
-}
-
-impl BlockStore for WorkerStore {
-    fn layout(&self) -> &Arc<RequestLayout> {
-        self.layout()
-    }
-
-    fn is_on_disk(&self) -> bool {
-        self.is_on_disk()
-    }
-
-    fn select_anchors(&self, segment: SegmentId, leaves: &RangeSet) -> Anchors {
-        self.select_anchors(segment, leaves)
-    }
-
-    fn write_block(
-        &self,
-        request: &BlockRequest,
-        served: &RangeSet,
-        payload: &[u8],
-    ) -> Result<u64, WriteError> {
-        self.write_block(request, served, payload)
-    }
-
-    fn write_blocks(&self, blocks: &[ReceivedBlock]) -> WrittenBlocks {
-        self.write_blocks(blocks)
     }
 }

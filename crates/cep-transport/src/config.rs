@@ -5,59 +5,10 @@ use std::{fmt, fs, io::Write, path::Path, str::FromStr, time::SystemTime};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, Identity, Role, identity::validate_name};
-
-/// The version of the configuration file format.
-pub(crate) const FORMAT_VERSION: u32 = 1;
-/// The maximum number of scheduler replicas.
-pub const MAX_SCHEDULERS: usize = 7;
-
-/// One scheduler replica, written `NAME=HOST:PORT`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SchedulerAddress {
-    pub name: String,
-    /// `HOST:PORT`. The host is resolved at every connection attempt.
-    pub address: String,
-}
-
-impl SchedulerAddress {
-    /// Checks the syntax of the name and the address.
-    pub fn validate(&self) -> Result<(), ConfigError> {
-        validate_name(&self.name)?;
-        let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"._-:[]%".contains(&byte);
-        let is_valid = self.address.rsplit_once(':').is_some_and(|(host, port)| {
-            (1..=255).contains(&host.len())
-                && host.bytes().all(is_host_byte)
-                && port.parse::<u16>().is_ok_and(|port| port != 0)
-        });
-        is_valid
-            .then_some(())
-            .ok_or_else(|| ConfigError::InvalidScheduler(self.to_string()))
-    }
-}
-
-impl fmt::Display for SchedulerAddress {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}={}", self.name, self.address)
-    }
-}
-
-impl FromStr for SchedulerAddress {
-    type Err = ConfigError;
-
-    fn from_str(text: &str) -> Result<Self, ConfigError> {
-        let (name, address) = text
-            .split_once('=')
-            .ok_or_else(|| ConfigError::InvalidScheduler(text.to_owned()))?;
-        let scheduler = Self {
-            name: name.to_owned(),
-            address: address.to_owned(),
-        };
-        scheduler.validate()?;
-        Ok(scheduler)
-    }
-}
+use crate::config_error::{FORMAT_VERSION, MAX_SCHEDULERS};
+use crate::identity::MAX_NAME_BYTES;
+use crate::scheduler_address::SchedulerAddress;
+use crate::{ConfigError, Identity, Role};
 
 /// Everything that a process needs to join one cluster in one role.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,4 +142,56 @@ pub(crate) fn write_private_file(path: &Path, content: &str) -> Result<(), Confi
         fs::File::open(directory)?.sync_all()
     };
     write_file().map_err(ConfigError::from_io(path))
+}
+
+impl FromStr for Role {
+    type Err = ConfigError;
+
+    fn from_str(text: &str) -> Result<Self, ConfigError> {
+        let role = Role::ALL.into_iter().find(|role| role.as_str() == text);
+        role.ok_or_else(|| ConfigError::UnknownRole(text.to_owned()))
+    }
+}
+
+/// Checks that `name` is safe in URIs, logs and shell commands without quoting.
+pub fn validate_name(name: &str) -> Result<(), ConfigError> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte);
+    let has_valid_start = name.starts_with(|first: char| first.is_ascii_alphanumeric());
+    if has_valid_start && name.len() <= MAX_NAME_BYTES && name.bytes().all(is_allowed) {
+        Ok(())
+    } else {
+        Err(ConfigError::InvalidName(name.to_owned()))
+    }
+}
+
+impl SchedulerAddress {
+    /// Checks the syntax of the name and the address.
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        validate_name(&self.name)?;
+        let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"._-:[]%".contains(&byte);
+        let is_valid = self.address.rsplit_once(':').is_some_and(|(host, port)| {
+            (1..=255).contains(&host.len())
+                && host.bytes().all(is_host_byte)
+                && port.parse::<u16>().is_ok_and(|port| port != 0)
+        });
+        is_valid
+            .then_some(())
+            .ok_or_else(|| ConfigError::InvalidScheduler(self.to_string()))
+    }
+}
+
+impl FromStr for SchedulerAddress {
+    type Err = ConfigError;
+
+    fn from_str(text: &str) -> Result<Self, ConfigError> {
+        let (name, address) = text
+            .split_once('=')
+            .ok_or_else(|| ConfigError::InvalidScheduler(text.to_owned()))?;
+        let scheduler = Self {
+            name: name.to_owned(),
+            address: address.to_owned(),
+        };
+        scheduler.validate()?;
+        Ok(scheduler)
+    }
 }

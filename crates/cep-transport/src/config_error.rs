@@ -3,9 +3,14 @@
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
-use crate::config::{FORMAT_VERSION, MAX_SCHEDULERS};
 use crate::identity::MAX_NAME_BYTES;
 use crate::{Role, SchedulerAddress};
+
+/// The version of the configuration file format.
+pub(crate) const FORMAT_VERSION: u32 = 1;
+
+/// The maximum number of scheduler replicas.
+pub const MAX_SCHEDULERS: usize = 7;
 
 /// A configuration or credential cannot be read, written or used.
 #[derive(Debug, thiserror::Error)]

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use cep_messages::revocation::UnixMilliseconds;
 
 use crate::config::write_private_file;
-use crate::credentials::AUTHORITY_KEY_FILE;
+use crate::credential_files::AUTHORITY_KEY_FILE;
 use crate::{ConfigError, validate_name};
 
 const DIRECTORY_NAME: &str = "authority.times";
@@ -104,9 +104,8 @@ mod tests {
 
     use super::*;
     use crate::Role;
-    use crate::credentials::{
-        DEFAULT_VALIDITY, get_config_path, init_cluster, issue_credential_after,
-    };
+    use crate::credential_files::get_config_path;
+    use crate::credentials::{DEFAULT_VALIDITY, init_cluster, issue_credential_after};
 
     #[test]
     fn late_reply_to_a_revocation_does_not_erase_the_time_of_a_later_issue() {

@@ -1,10 +1,8 @@
 //! Creation of a cluster's certificate authority and of credentials signed by it.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    time::{Duration, SystemTime},
-};
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use cep_messages::revocation::UnixMilliseconds;
 use cep_messages::share::{DEFAULT_WEIGHT, Weight};
@@ -13,26 +11,17 @@ use rcgen::{
     PKCS_ED25519, SanType,
 };
 
-use crate::{
-    Config, ConfigError, CredentialClock, Identity, Role, SchedulerAddress,
-    config::{FORMAT_VERSION, validate_schedulers, write_private_file},
-    identity::validate_name,
-    tls,
-    validity::{SharedRevocations, get_unix_milliseconds},
-};
+use crate::config::{validate_name, validate_schedulers, write_private_file};
+use crate::config_error::FORMAT_VERSION;
+pub use crate::credential_files::{AUTHORITY_KEY_FILE, get_config_path};
+use crate::validity::{SharedRevocations, get_unix_milliseconds};
+use crate::{Config, ConfigError, CredentialClock, Identity, Role, SchedulerAddress, tls};
 
-/// The name of the file that holds the authority's private key.
-pub const AUTHORITY_KEY_FILE: &str = "authority.key";
 /// How long a credential is valid unless the issuer chooses otherwise.
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(10 * SECONDS_PER_YEAR);
 
 const SECONDS_PER_YEAR: u64 = 365 * 24 * 3600;
 const MAX_VALIDITY: Duration = Duration::from_secs(100 * SECONDS_PER_YEAR);
-
-/// Returns the path at which [`init_cluster`] writes the configuration of `role`.
-pub fn get_config_path(directory: &Path, role: Role) -> PathBuf {
-    directory.join(format!("{role}.toml"))
-}
 
 /// Creates an authority and writes its key and one configuration per role into `directory`.
 ///

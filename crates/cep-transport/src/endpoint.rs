@@ -1,11 +1,14 @@
 //! Opening and accepting mutually authenticated connections.
 
-use std::{fmt, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
-use cep_messages::PROTOCOL_VERSION;
 use cep_messages::liveness::PATH_TIMEOUT;
 use cep_messages::revocation::Revocations;
-use rustls::{ClientConfig, ServerConfig, pki_types::ServerName, server::Acceptor};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ServerConfig};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -16,12 +19,9 @@ use crate::locator::NodeLocator;
 use crate::lookup::resolve_address;
 use crate::path::{set_keep_alive, set_path_timeout};
 use crate::read_ahead::ReadAhead;
+use crate::service::{HANDSHAKE_TIMEOUT, Service};
 use crate::validity::{PeerCredential, SharedRevocations};
 use crate::{Config, Error, FrameReader, FrameWriter, Identity, Role, SharedStream, tls};
-
-/// A server closes a connection that has not authenticated after this long. It bounds the
-/// descriptors that strangers can hold, and is far beyond the handshake of any running peer.
-pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The interval of keep-alive probes while a scheduler owes its part of a handshake.
 const HANDSHAKE_KEEP_ALIVE: Duration = Duration::from_secs(2);
@@ -30,66 +30,6 @@ const SERVER_KEEP_ALIVE: Duration = Duration::from_secs(120);
 
 /// The bytes that a server encrypts per system call, and holds at most while its socket is full.
 const SERVER_WRITE_BYTES: usize = 256 << 10;
-
-/// The protocol of a connection, negotiated with the protocol version through ALPN.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Service {
-    /// Between schedulers. Both ends need the scheduler role.
-    Raft,
-    /// From any role to a scheduler.
-    Session,
-    /// Between peers of any role: ranges and proofs.
-    Data,
-}
-
-impl Service {
-    pub(crate) const ALL: [Service; 3] = [Service::Raft, Service::Session, Service::Data];
-
-    /// Waits for the first bytes on an accepted socket and returns whether they offer this service.
-    ///
-    /// This is only a hint for choosing a runtime: the handshake decides and authenticates.
-    pub async fn is_offered_on(self, socket: &TcpStream) -> io::Result<bool> {
-        let mut first_bytes = [0; 512];
-        let length = socket.peek(&mut first_bytes).await?;
-        let mut acceptor = Acceptor::default();
-        acceptor.read_tls(&mut &first_bytes[..length])?;
-        let Ok(Some(accepted)) = acceptor.accept() else {
-            return Ok(false);
-        };
-        let mut offered = accepted.client_hello().alpn().into_iter().flatten();
-        Ok(offered.any(|protocol| protocol == self.to_alpn()))
-    }
-
-    pub(crate) fn to_alpn(self) -> Vec<u8> {
-        format!("cep/{PROTOCOL_VERSION}/{self}").into_bytes()
-    }
-
-    fn check_client_role(self, role: Role) -> Result<(), Error> {
-        self.check_role(role, self == Service::Raft)
-    }
-
-    fn check_server_role(self, role: Role) -> Result<(), Error> {
-        self.check_role(role, self != Service::Data)
-    }
-
-    fn check_role(self, role: Role, requires_scheduler: bool) -> Result<(), Error> {
-        if requires_scheduler && role != Role::Scheduler {
-            let service = self;
-            return Err(Error::WrongRole { role, service });
-        }
-        Ok(())
-    }
-}
-
-impl fmt::Display for Service {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Service::Raft => "raft",
-            Service::Session => "session",
-            Service::Data => "data",
-        })
-    }
-}
 
 /// An authenticated connection. The socket closes when both halves are dropped.
 pub struct Connection {
@@ -288,4 +228,22 @@ async fn finish_handshake<S: Into<TlsStream<ReadAhead>>>(
     let stream: TlsStream<_> = handshake.await?.into();
     set_path_timeout(stream.get_ref().0.socket(), None)?;
     Ok(stream)
+}
+
+impl Service {
+    pub(crate) fn check_client_role(self, role: Role) -> Result<(), Error> {
+        self.check_role(role, self == Service::Raft)
+    }
+
+    pub(crate) fn check_server_role(self, role: Role) -> Result<(), Error> {
+        self.check_role(role, self != Service::Data)
+    }
+
+    fn check_role(self, role: Role, requires_scheduler: bool) -> Result<(), Error> {
+        if requires_scheduler && role != Role::Scheduler {
+            let service = self;
+            return Err(Error::WrongRole { role, service });
+        }
+        Ok(())
+    }
 }

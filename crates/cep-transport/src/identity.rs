@@ -1,13 +1,11 @@
 //! The role and name that a certificate asserts.
 
-use std::{fmt, str::FromStr};
+use std::fmt;
 
 use cep_messages::revocation::UnixMilliseconds;
 use cep_messages::share::{DEFAULT_WEIGHT, Owner, Weight};
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
-
-use crate::ConfigError;
 
 /// The maximum length of a credential name or a scheduler name.
 pub(crate) const MAX_NAME_BYTES: usize = 64;
@@ -44,15 +42,6 @@ impl Role {
 impl fmt::Display for Role {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(self.as_str())
-    }
-}
-
-impl FromStr for Role {
-    type Err = ConfigError;
-
-    fn from_str(text: &str) -> Result<Self, ConfigError> {
-        let role = Role::ALL.into_iter().find(|role| role.as_str() == text);
-        role.ok_or_else(|| ConfigError::UnknownRole(text.to_owned()))
     }
 }
 
@@ -98,16 +87,5 @@ impl Identity {
                 uri.strip_prefix("cep-weight:")?.parse().ok()
             })?,
         })
-    }
-}
-
-/// Checks that `name` is safe in URIs, logs and shell commands without quoting.
-pub fn validate_name(name: &str) -> Result<(), ConfigError> {
-    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._@-".contains(&byte);
-    let has_valid_start = name.starts_with(|first: char| first.is_ascii_alphanumeric());
-    if has_valid_start && name.len() <= MAX_NAME_BYTES && name.bytes().all(is_allowed) {
-        Ok(())
-    } else {
-        Err(ConfigError::InvalidName(name.to_owned()))
     }
 }

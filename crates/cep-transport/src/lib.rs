@@ -7,6 +7,7 @@ mod config;
 mod config_error;
 mod connect;
 mod credential_clock;
+mod credential_files;
 pub mod credentials;
 mod endpoint;
 mod entropy;
@@ -24,21 +25,23 @@ mod path;
 mod ping;
 mod rate_limiter;
 mod read_ahead;
+mod scheduler_address;
+mod service;
 mod stream;
 mod threads;
 mod tls;
 pub mod tunnel;
 mod validity;
 
-pub use config::{Config, MAX_SCHEDULERS, SchedulerAddress};
-pub use config_error::ConfigError;
+pub use config::{Config, validate_name};
+pub use config_error::{ConfigError, MAX_SCHEDULERS};
 pub use connect::open_socket;
 pub use credential_clock::CredentialClock;
-pub use endpoint::{Connection, Endpoint, HANDSHAKE_TIMEOUT, Service};
+pub use endpoint::{Connection, Endpoint};
 pub use error::Error;
 pub use frame::{FrameReader, FrameWriter, encode_frame, read_frame_blocking};
 pub use heartbeat::{read_unless_idle, write_with_heartbeats};
-pub use identity::{Identity, Role, validate_name};
+pub use identity::{Identity, Role};
 pub use listener::{bind_listener, get_descriptor_limit, raise_descriptor_limit};
 pub use local_address::{
     AddressError, find_reachable_ip, is_ip_text, is_loopback_text, resolve_local_address,
@@ -51,6 +54,8 @@ pub use path::{
 };
 pub use ping::{answer_ping, exchange_ping, send_ping};
 pub use rate_limiter::RateLimiter;
+pub use scheduler_address::SchedulerAddress;
+pub use service::{HANDSHAKE_TIMEOUT, Service};
 pub use stream::SharedStream;
 pub use threads::{build_parallel_runtime, is_panic_expected, run_on_thread};
 pub use validity::get_unix_milliseconds;

@@ -5,10 +5,11 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use cep_transport::credentials::{self, Authority, DEFAULT_VALIDITY};
+use cep_transport::credentials::{AUTHORITY_KEY_FILE, get_config_path};
 use cep_transport::{
     Config, ConfigError, Connection, Endpoint, Error, Role, SchedulerAddress, Service,
     bind_listener,
-    credentials::{self, AUTHORITY_KEY_FILE, Authority, DEFAULT_VALIDITY, get_config_path},
 };
 use rustix::net::sockopt::tcp_user_timeout;
 

@@ -1,53 +1,14 @@
 //! Lists directories a page at a time, from any position.
 
 use std::borrow::Cow;
-use std::num::NonZeroUsize;
-use std::ops::Deref;
 use std::sync::Arc;
 
 use cep_layout::FileId;
-use cep_messages::catalog::{CatalogCall, CatalogReply, DirectoryPage, PathEntry};
+use cep_messages::catalog::{CatalogCall, CatalogReply, PathEntry};
 use cep_session::{ErrorKind, call_catalog};
-use lru::LruCache;
-use parking_lot::Mutex;
 
+use crate::page_cache::Page;
 use crate::{Error, Namespace, Version};
-
-/// The limit of the directories whose last page is cached. A page has up to 1 MB.
-const MAX_CACHED_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(32).unwrap();
-
-/// Consecutive entries of a directory, in the order of [`get_sort_key`].
-#[derive(Clone)]
-pub struct Page {
-    page: Arc<DirectoryPage>,
-    start: FileId,
-}
-
-impl Page {
-    /// Returns the start of the next page, unless this one is the last.
-    pub fn get_next_start(&self) -> Option<FileId> {
-        self.page.next
-    }
-}
-
-impl Deref for Page {
-    type Target = [PathEntry];
-
-    fn deref(&self) -> &[PathEntry] {
-        let entries = &self.page.entries;
-        &entries[entries.partition_point(|entry| entry.files.end <= self.start)..]
-    }
-}
-
-/// The last page by version index, directory and recursion. Callers take fewer entries at a time
-/// than the leader sends.
-pub(crate) struct PageCache(Mutex<LruCache<(u32, String, bool), Page>>);
-
-impl Default for PageCache {
-    fn default() -> Self {
-        Self(Mutex::new(LruCache::new(MAX_CACHED_PAGE_COUNT)))
-    }
-}
 
 /// Returns the path of `entry`, with a trailing slash for a directory.
 pub fn get_sort_key(entry: &PathEntry) -> Cow<'_, str> {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::fetch::Fetcher;
-use crate::listing::PageCache;
+use crate::page_cache::PageCache;
 use crate::{Error, OpenFile, Version};
 
 /// The least memory of a [`Namespace`]. Less would evict read-ahead before it is read.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::Error;
-use crate::small_files::FileSequence;
+use crate::file_sequence::FileSequence;
 
 /// The use of a version whose status is this old refreshes it in the background. A front end may
 /// let the kernel cache a result for this long.

@@ -9,12 +9,10 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, FileType, StatxFlags, fstat, statx};
 use rustix::io::Errno;
 use tokio::sync::Notify;
-
-use crate::terminal::is_writable;
 
 /// How long a process that has to exit waits for its stdout or stderr.
 pub const FLUSH_GRACE_PERIOD: Duration = Duration::from_secs(5);
@@ -215,4 +213,10 @@ fn write_queue() {
         queue.pending_count -= 1;
         TEXT_WRITTEN.notify_waiters();
     }
+}
+
+/// Returns whether a short write to `stream` would not block, as it does on a full pipe.
+pub fn is_writable(stream: impl AsFd) -> bool {
+    let mut descriptors = [PollFd::new(&stream, PollFlags::OUT)];
+    poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
 }

@@ -2,11 +2,9 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::os::fd::AsFd;
 
 use cep_messages::text::{escape_characters, is_bidi_control};
 use indicatif::{ProgressBar, ProgressStyle};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::Serialize;
 
 use crate::standard_streams::StandardStream;
@@ -33,12 +31,6 @@ pub fn print_json(value: &impl Serialize) {
 pub fn create_progress_bar() -> ProgressBar {
     let style = ProgressStyle::with_template(BAR_TEMPLATE).expect("the template is valid");
     ProgressBar::no_length().with_style(style)
-}
-
-/// Returns whether a short write to `stream` would not block, as it does on a full pipe.
-pub fn is_writable(stream: impl AsFd) -> bool {
-    let mut descriptors = [PollFd::new(&stream, PollFlags::OUT)];
-    poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
 }
 
 /// Escapes control characters, so that a name chosen by another user cannot control the terminal.

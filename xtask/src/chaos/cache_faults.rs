@@ -12,12 +12,12 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::choose_weighted;
 use super::cluster::{Cluster, Disruption};
 use super::damage::{Damage, list_files};
 use super::holder_faults::DISRUPTIONS;
 use super::jobs::{Job, run_jobs, run_with_version};
 use super::scheduler_faults::run_exclusively;
+use super::steps::choose_weighted;
 use super::version_faults::run_removal;
 use crate::blackbox::dataset::{Version, generate_content};
 use crate::blackbox::record::Effect;

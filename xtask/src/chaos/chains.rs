@@ -11,15 +11,14 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 
-use super::choose_weighted;
 use super::cluster::{Cluster, OPERATION_TIMEOUT};
 use super::holder_faults::DISRUPTIONS;
 use super::load::request_whole_version;
 use super::pinned_copies::{list_publishers, read_without_nodes, run_under_faults};
+use super::steps::choose_weighted;
 use super::version_faults::run_removal;
 use crate::blackbox::cli::{retry_operation, run_with_statuses};
 use crate::blackbox::dataset::Version;
-use crate::blackbox::ranges::expand_selection;
 use crate::blackbox::record::{Effect, Event};
 use crate::blackbox::service::Service;
 
@@ -28,13 +27,13 @@ const VERSION_COUNT: usize = 5;
 
 /// A version that is not removed.
 struct Member {
-    version: Arc<Version>,
+    pub(super) version: Arc<Version>,
     /// For each file, the index of its publication.
     publications: Vec<usize>,
 }
 
 struct Chain<'a> {
-    cluster: &'a Cluster<'a>,
+    pub(super) cluster: &'a Cluster<'a>,
     seed: u64,
     members: Vec<Member>,
     /// The files that each version has published, and their holder.
@@ -62,44 +61,6 @@ pub fn run_episode<'a>(cluster: &'a Cluster<'a>, rng: &mut StdRng) -> anyhow::Re
         fs::remove_dir_all(version.get_holder_directory(&holder.directory))?;
     }
     result
-}
-
-/// Publishes every second file of `version` into a parent, which is removed, and the others into `version`.
-/// Its files and its segments then have different orders.
-pub fn publish_as_child(cluster: &Cluster, version: &Version) -> anyhow::Result<()> {
-    let parent = format!("{}-parent", version.name);
-    for (remainder, arguments) in [
-        (1, vec!["publish", &parent]),
-        (0, vec!["publish", &version.name, "--parent", &parent]),
-    ] {
-        for holder in &cluster.holders {
-            let Some(extents) = version.holders.get(&holder.host.name).map(expand_selection) else {
-                continue;
-            };
-            let files = version.files.iter().skip(remainder).step_by(2);
-            let rows: String = (files.filter(|(_, slice)| extents.overlaps(slice)))
-                .map(|(name, slice)| format!("{name},0,{}\n", slice.end - slice.start))
-                .collect();
-            if rows.is_empty() {
-                continue;
-            }
-            version.write_holder_files(&holder.host.name, &holder.directory)?;
-            let selection_path = holder.directory.join("layer.csv");
-            fs::write(&selection_path, rows)?;
-            retry_operation(OPERATION_TIMEOUT, || {
-                let mut command = cluster.cli.build_command("publisher", &arguments);
-                command.arg(version.get_holder_directory(&holder.directory));
-                command.arg("--selection").arg(&selection_path);
-                command.arg("--node").arg(holder.get_data_directory());
-                run_with_statuses(&holder.host, &mut command, &[0])
-            })?;
-        }
-        let operation = if remainder == 1 { "seal" } else { "rm" };
-        retry_operation(OPERATION_TIMEOUT, || {
-            cluster.run_operation("publisher", &[operation, &parent], 0)
-        })?;
-    }
-    Ok(())
 }
 
 impl Chain<'_> {

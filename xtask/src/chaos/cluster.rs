@@ -22,6 +22,7 @@ use super::placement::build_versions;
 use crate::blackbox::cli::{Cli, retry_operation, run_with_statuses};
 use crate::blackbox::dataset::Version;
 use crate::blackbox::network::{Host, Network};
+use crate::blackbox::ranges::expand_selection;
 use crate::blackbox::record::{ActiveFault, Effect, Event, Recorder};
 use crate::blackbox::service::{Service, wait_until};
 use crate::checker::RECORD_FILE_NAME;
@@ -37,6 +38,9 @@ const DISK_BYTES: u64 = 1 << 30;
 pub const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A holder's usual `--upload-limit`. Two holders cannot serve the hot region without relays.
 const HOLDER_UPLOAD_LIMIT: &str = "4MB";
+
+/// Exceeds the longest sequence of faults that can delay one attempt.
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// A running cluster.
 pub struct Cluster<'a> {
@@ -228,7 +232,7 @@ impl<'a> Cluster<'a> {
             .try_for_each(Service::start)?;
         for version in &self.versions {
             if has_parent && version.is_tree() {
-                super::chains::publish_as_child(self, version)?;
+                publish_as_child(self, version)?;
             } else {
                 (self.holders.iter()).try_for_each(|holder| self.restore_part(version, holder))?;
             }
@@ -451,4 +455,42 @@ pub fn find_free_address(host: &Host) -> anyhow::Result<String> {
             .local_addr()?
             .to_string())
     })
+}
+
+/// Publishes every second file of `version` into a parent, which is removed, and the others into `version`.
+/// Its files and its segments then have different orders.
+pub fn publish_as_child(cluster: &Cluster, version: &Version) -> anyhow::Result<()> {
+    let parent = format!("{}-parent", version.name);
+    for (remainder, arguments) in [
+        (1, vec!["publish", &parent]),
+        (0, vec!["publish", &version.name, "--parent", &parent]),
+    ] {
+        for holder in &cluster.holders {
+            let Some(extents) = version.holders.get(&holder.host.name).map(expand_selection) else {
+                continue;
+            };
+            let files = version.files.iter().skip(remainder).step_by(2);
+            let rows: String = (files.filter(|(_, slice)| extents.overlaps(slice)))
+                .map(|(name, slice)| format!("{name},0,{}\n", slice.end - slice.start))
+                .collect();
+            if rows.is_empty() {
+                continue;
+            }
+            version.write_holder_files(&holder.host.name, &holder.directory)?;
+            let selection_path = holder.directory.join("layer.csv");
+            fs::write(&selection_path, rows)?;
+            retry_operation(OPERATION_TIMEOUT, || {
+                let mut command = cluster.cli.build_command("publisher", &arguments);
+                command.arg(version.get_holder_directory(&holder.directory));
+                command.arg("--selection").arg(&selection_path);
+                command.arg("--node").arg(holder.get_data_directory());
+                run_with_statuses(&holder.host, &mut command, &[0])
+            })?;
+        }
+        let operation = if remainder == 1 { "seal" } else { "rm" };
+        retry_operation(OPERATION_TIMEOUT, || {
+            cluster.run_operation("publisher", &[operation, &parent], 0)
+        })?;
+    }
+    Ok(())
 }

@@ -3,11 +3,18 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rand::Rng;
 
-use crate::blackbox::dataset::flip_byte;
+use super::cluster::Cluster;
+use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version, flip_byte};
+use crate::blackbox::record::{ActiveFault, Effect};
+use crate::blackbox::service::Service;
+
+/// A damaged byte may make its aligned group of this size unavailable, and nothing else.
+const GROUP_BYTES: u64 = 16_384;
 
 /// What happens to a file.
 #[derive(Clone, Copy, Debug)]
@@ -72,4 +79,31 @@ pub fn list_files(path: &Path) -> anyhow::Result<Vec<PathBuf>> {
     }
     paths.sort();
     Ok(paths)
+}
+
+/// Returns the path of the only file of `version` on `holder`.
+pub fn get_file_path(version: &Version, holder: &Service) -> PathBuf {
+    version
+        .get_holder_directory(&holder.directory)
+        .join(SINGLE_FILE_NAME)
+}
+
+/// Records that the groups which `range` overlaps are damaged on `holder`.
+pub fn begin_damage(
+    cluster: &Cluster,
+    kind: &str,
+    holder: &Service,
+    version: &Version,
+    range: Range<u64>,
+) -> ActiveFault {
+    let start = range.start / GROUP_BYTES * GROUP_BYTES;
+    let selection = vec![vec![start, range.end.next_multiple_of(GROUP_BYTES) - start]];
+    cluster.begin_fault(
+        kind,
+        &holder.host,
+        Effect::DataDamaged {
+            version: version.name.clone(),
+            selection,
+        },
+    )
 }

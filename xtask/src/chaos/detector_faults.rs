@@ -5,11 +5,11 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::cluster::{Cluster, Disruption};
+use super::cluster::{ANSWER_TIMEOUT, Cluster, Disruption};
+use super::damage::get_file_path;
 use super::environment::block_reads;
-use super::holder_faults::get_file_path;
 use super::jobs::{Job, Jobs, run_jobs, run_with_version, split_into_jobs, start_attempt};
-use super::load::{ANSWER_TIMEOUT, create_request, run_request};
+use super::load::{create_request, run_request};
 use super::overload::{delay_reads, run_competing_flows};
 use super::scheduler_faults::{disrupt_all, list_replicas, run_exclusively};
 use crate::blackbox::attempt::Download;

@@ -15,8 +15,7 @@ use nix::sys::signal::Signal;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::cluster::Cluster;
-use super::load::ANSWER_TIMEOUT;
+use super::cluster::{ANSWER_TIMEOUT, Cluster};
 use super::placement::DATASET_BYTES;
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, generate_content};
 use crate::blackbox::network::Host;

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -11,18 +10,17 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::cluster::{Cluster, Disruption};
-use super::damage::Damage;
+use super::damage::{Damage, begin_damage, get_file_path};
 use super::environment::block_reads;
 use super::overload::{choose_core_fraction, run_competing_flows};
 use super::placement::HOT_REGION;
-use super::{Episode, choose_weighted, replica_loss, scheduler_faults, version_faults};
-use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version, flip_byte};
+use super::steps::{Episode, choose_weighted};
+use super::{replica_loss, scheduler_faults, version_faults};
+use crate::blackbox::dataset::{Version, flip_byte};
 use crate::blackbox::network::Direction;
-use crate::blackbox::record::{ActiveFault, Effect};
+use crate::blackbox::record::Effect;
 use crate::blackbox::service::{Service, wait_until};
 
-/// A damaged byte may make its aligned group of this size unavailable, and nothing else.
-const GROUP_BYTES: u64 = 16_384;
 const LONG_PROBABILITY: f64 = 0.2;
 const SLOW_UPLOAD_LIMIT: &str = "60kB";
 const UPLINK_BYTES_PER_S: u64 = 4_000_000;
@@ -91,33 +89,6 @@ fn choose_extent<'a>(
         .choose(rng)
         .expect("a holder has extents");
     (holder, version, extent[0]..extent[0] + extent[1])
-}
-
-/// Returns the path of the only file of `version` on `holder`.
-pub fn get_file_path(version: &Version, holder: &Service) -> PathBuf {
-    version
-        .get_holder_directory(&holder.directory)
-        .join(SINGLE_FILE_NAME)
-}
-
-/// Records that the groups which `range` overlaps are damaged on `holder`.
-pub fn begin_damage(
-    cluster: &Cluster,
-    kind: &str,
-    holder: &Service,
-    version: &Version,
-    range: Range<u64>,
-) -> ActiveFault {
-    let start = range.start / GROUP_BYTES * GROUP_BYTES;
-    let selection = vec![vec![start, range.end.next_multiple_of(GROUP_BYTES) - start]];
-    cluster.begin_fault(
-        kind,
-        &holder.host,
-        Effect::DataDamaged {
-            version: version.name.clone(),
-            selection,
-        },
-    )
 }
 
 /// Every holder has the only copy of some ranges, whether they are assigned or still queued.

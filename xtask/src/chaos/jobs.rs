@@ -9,10 +9,8 @@ use std::time::{Duration, Instant};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::cluster::Cluster;
-use super::load::{
-    ANSWER_TIMEOUT, choose_stream_options, create_request, repeat_attempt, run_request,
-};
+use super::cluster::{ANSWER_TIMEOUT, Cluster};
+use super::load::{choose_stream_options, create_request, repeat_attempt, run_request};
 use super::python::{IN_MEMORY_METHODS, Reader};
 use super::version_faults::{create_version, publish_and_seal, run_removal};
 use crate::blackbox::attempt::{Attempt, Download};

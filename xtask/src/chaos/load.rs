@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::cluster::Cluster;
+use super::cluster::{ANSWER_TIMEOUT, Cluster};
 use super::placement::{DATASET_BYTES, HOT_REGION};
 use super::worker_faults::FaultyWorker;
 use crate::blackbox::attempt::Download;
@@ -19,8 +19,6 @@ use crate::blackbox::ranges::{Selection, count_bytes, expand_selection};
 use crate::blackbox::record::Request;
 use crate::blackbox::stream::StreamOptions;
 
-/// Exceeds the longest sequence of faults that can delay one attempt.
-pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(150);
 const MAX_ATTEMPT_COUNT: usize = 12;
 const BURST_BYTES: u64 = 5_000_000;
 const ROW_BYTES: u64 = 14_400;

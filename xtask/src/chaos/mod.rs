@@ -21,6 +21,7 @@ mod repair;
 mod replica_loss;
 mod revocation;
 mod scheduler_faults;
+mod steps;
 mod version_faults;
 mod worker_faults;
 
@@ -35,8 +36,8 @@ use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
 
+use self::steps::{Step, repeat_step};
 use crate::blackbox::cli::retry_operation;
 use crate::blackbox::record::Event;
 use crate::checker::history::History;
@@ -78,12 +79,6 @@ pub struct Arguments {
     #[arg(long)]
     output_directory: Option<PathBuf>,
 }
-
-/// A sequence of faults that ends with all of them undone.
-type Episode = fn(&Cluster, &mut StdRng) -> anyhow::Result<()>;
-
-/// The body of one of the concurrent loops of a cluster.
-type Step<'a> = dyn Fn(&mut StdRng) -> anyhow::Result<()> + Send + 'a;
 
 /// Runs the check and returns whether every promise held.
 pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
@@ -234,24 +229,4 @@ fn run_cluster<'a>(
         .chain(&cluster.holders)
         .chain([&cluster.lone_holder])
         .for_each(|service| service.kill());
-}
-
-/// Calls `step` until the run ends, and records its errors.
-fn repeat_step(cluster: &Cluster, mut step: impl FnMut() -> anyhow::Result<()>) {
-    while !cluster.has_ended() {
-        if let Err(error) = step() {
-            cluster
-                .recorder
-                .record(Event::Malfunction(format!("{error:#}")));
-            cluster.sleep(Duration::from_secs(5));
-        }
-    }
-}
-
-/// Returns one of `choices`, with a probability that is proportional to its weight.
-fn choose_weighted<T: Copy>(rng: &mut StdRng, choices: &[(u32, T)]) -> T {
-    choices
-        .choose_weighted(rng, |(weight, _)| *weight)
-        .expect("weights are positive")
-        .1
 }

@@ -14,12 +14,12 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::choose_weighted;
-use super::cluster::{Cluster, Disruption, OPERATION_TIMEOUT};
-use super::damage::list_files;
-use super::holder_faults::{DISRUPTIONS, begin_damage, get_file_path};
-use super::load::{ANSWER_TIMEOUT, request_whole_version};
+use super::cluster::{ANSWER_TIMEOUT, Cluster, Disruption, OPERATION_TIMEOUT};
+use super::damage::{begin_damage, get_file_path, list_files};
+use super::holder_faults::DISRUPTIONS;
+use super::load::request_whole_version;
 use super::scheduler_faults::run_exclusively;
+use super::steps::choose_weighted;
 use super::version_faults::{create_version, publish_and_seal, run_removal};
 use crate::blackbox::cli::retry_operation;
 use crate::blackbox::dataset::{Version, flip_byte};

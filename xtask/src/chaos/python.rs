@@ -14,10 +14,9 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use serde_json::json;
 
-use super::cluster::Cluster;
+use super::cluster::{ANSWER_TIMEOUT, Cluster};
 use super::load::{
-    ANSWER_TIMEOUT, choose_stream_options, create_request, repeat_attempt, run_request,
-    select_ranges,
+    choose_stream_options, create_request, repeat_attempt, run_request, select_ranges,
 };
 use crate::blackbox::attempt::Download;
 use crate::blackbox::dataset::{SINGLE_FILE_NAME, Version};

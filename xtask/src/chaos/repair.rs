@@ -10,14 +10,14 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::choose_weighted;
-use super::cluster::{Cluster, Disruption, OPERATION_TIMEOUT};
-use super::holder_faults::{DISRUPTIONS, begin_damage, get_file_path};
-use super::load::ANSWER_TIMEOUT;
+use super::cluster::{ANSWER_TIMEOUT, Cluster, Disruption, OPERATION_TIMEOUT};
+use super::damage::{begin_damage, get_file_path};
+use super::holder_faults::DISRUPTIONS;
 use super::pinned_copies::{
     VERSION_BYTES, has_pinned_copy, list_nodes, list_publishers, read_without_nodes,
     run_with_extents,
 };
+use super::steps::choose_weighted;
 use crate::blackbox::cli::retry_operation;
 use crate::blackbox::dataset::Version;
 use crate::blackbox::service::Service;

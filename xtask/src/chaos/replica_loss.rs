@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::cluster::{Cluster, Disruption};
-use super::holder_faults::{begin_damage, get_file_path};
+use super::damage::{begin_damage, get_file_path};
 use super::load::{complete_download, run_download};
 use super::python::Reader;
 use super::scheduler_faults::{disrupt_all, run_exclusively};

@@ -6,9 +6,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::cluster::{Cluster, Disruption, OPERATION_TIMEOUT};
+use super::cluster::{ANSWER_TIMEOUT, Cluster, Disruption, OPERATION_TIMEOUT};
 use super::jobs::{Job, run_with_version};
-use super::load::{ANSWER_TIMEOUT, run_request};
+use super::load::run_request;
 use super::scheduler_faults::{disrupt_all, list_replicas, run_exclusively};
 use crate::blackbox::attempt::{Attempt, Download};
 use crate::blackbox::record::{ActiveFault, Effect};

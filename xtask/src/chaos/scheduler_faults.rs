@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use super::cluster::{Cluster, Disruption, find_free_address};
 use super::damage::Damage;
 use super::overload::choose_core_fraction;
-use super::{Episode, choose_weighted};
+use super::steps::{Episode, choose_weighted};
 use crate::blackbox::cli::{retry_operation, run_command};
 use crate::blackbox::record::Effect;
 use crate::blackbox::service::Service;

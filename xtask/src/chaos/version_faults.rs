@@ -11,9 +11,9 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::cluster::{Cluster, Disruption, OPERATION_TIMEOUT};
-use super::holder_faults::{begin_damage, get_file_path};
-use super::load::{ANSWER_TIMEOUT, complete_download, request_whole_version, run_download};
+use super::cluster::{ANSWER_TIMEOUT, Cluster, Disruption, OPERATION_TIMEOUT};
+use super::damage::{begin_damage, get_file_path};
+use super::load::{complete_download, request_whole_version, run_download};
 use crate::blackbox::cli::{retry_operation, run_with_statuses};
 use crate::blackbox::dataset::{Version, flip_byte};
 use crate::blackbox::record::{Effect, Event};

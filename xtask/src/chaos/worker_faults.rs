@@ -12,12 +12,11 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::choose_weighted;
-use super::cluster::Cluster;
+use super::cluster::{ANSWER_TIMEOUT, Cluster};
 use super::damage::{Damage, list_files};
 use super::environment::SmallDisk;
-use super::load::ANSWER_TIMEOUT;
 use super::overload::{SHORT_STOP_DURATION, choose_core_fraction, starve_process};
+use super::steps::choose_weighted;
 use crate::blackbox::attempt::{Attempt, Download};
 use crate::blackbox::cli::run_command;
 use crate::blackbox::dataset::flip_byte;

@@ -1,9 +1,10 @@
 //! Promise 4: ranges without a reachable holder are reported in time, and no others are.
 
-use super::facts::list_known_losses;
+use super::Verdict;
+use super::facts::{RECOVERY_LIMIT_S, REPORT_LIMIT_S, list_known_losses};
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::losses::{Loss, RECOVERY_LIMIT_S, REPORT_LIMIT_S, Severity, Sources};
-use super::{Promise, Verdict};
+use super::losses::{Loss, Severity, Sources};
+use super::verdict::Promise;
 use crate::blackbox::ranges::{
     Ranges, count_bytes, expand_selection, intersect_ranges, subtract_ranges,
 };
@@ -23,7 +24,7 @@ pub fn check_reports(history: &History, request: &RequestHistory, verdict: &mut 
             .filter(|(_, line)| !line.unavailable.is_empty())
         {
             let reported = history.locate_entries(&request.request, &line.unavailable);
-            let report = Report {
+            let report = ReportLine {
                 history,
                 request,
                 attempt,
@@ -112,7 +113,7 @@ fn is_report_missing(
 }
 
 /// One line with unavailable ranges.
-struct Report<'a> {
+struct ReportLine<'a> {
     history: &'a History,
     request: &'a RequestHistory,
     attempt: &'a AttemptHistory,
@@ -120,7 +121,7 @@ struct Report<'a> {
     time_s: f64,
 }
 
-impl Report<'_> {
+impl ReportLine<'_> {
     /// Every holder of each `reported` byte must have been impaired shortly before the report.
     /// A confirmed report also needs a fact about each of them.
     fn check_justification(&self, line: &Line, reported: &Ranges, verdict: &mut Verdict) {

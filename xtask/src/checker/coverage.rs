@@ -1,7 +1,8 @@
 //! Promise 3: received, resumed and unavailable bytes partition the request exactly.
 
+use super::Verdict;
 use super::history::{History, RequestHistory};
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 use crate::blackbox::output::OutputStatus;
 use crate::blackbox::ranges::{Ranges, count_bytes, subtract_ranges};
 use crate::blackbox::record::{Exit, Line, UnavailableRange};

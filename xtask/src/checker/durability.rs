@@ -1,9 +1,10 @@
 //! Promise 2: an acknowledged request is never lost, and is completed or answered.
 
+use super::Verdict;
 use super::faults::measure_longest_gap;
 use super::history::{AttemptHistory, History, RequestHistory};
 use super::losses::Sources;
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 use crate::blackbox::record::{Client, Effect, Exit};
 
 /// A request must be acknowledged once a majority has been reachable for this long.

@@ -2,7 +2,6 @@
 
 use super::faults::{Interval, merge_intervals};
 use super::history::History;
-use super::losses::{RECOVERY_LIMIT_S, REPORT_LIMIT_S};
 use crate::blackbox::ranges::{Ranges, expand_selection};
 use crate::blackbox::record::{Effect, Fault};
 
@@ -10,6 +9,12 @@ use crate::blackbox::record::{Effect, Fault};
 pub const DISK_TIMEOUT_S: f64 = 60.0;
 /// A lease lasts for 20 s from the last heartbeat, which a starved holder sends up to 5 s earlier.
 const MIN_LEASE_S: f64 = 15.0;
+
+/// The limit for a report, and for any other silence.
+pub const REPORT_LIMIT_S: f64 = 30.0;
+
+/// A holder that has been reachable for this long must have been found by the worker.
+pub const RECOVERY_LIMIT_S: f64 = 10.0;
 
 /// Returns the bytes of `version` that `holder` can be known not to serve at `time_s`: it has said
 /// so, or its lease has expired. A fault of a worker or of a worker's path is no such fact.

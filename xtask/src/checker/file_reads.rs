@@ -1,8 +1,10 @@
 //! A read through the mount or the gateway is correct, or fails in time and for a recorded reason.
 
+use super::Verdict;
+use super::facts::{RECOVERY_LIMIT_S, REPORT_LIMIT_S};
 use super::history::{History, RequestHistory};
-use super::losses::{RECOVERY_LIMIT_S, REPORT_LIMIT_S, Sources};
-use super::{Promise, Verdict};
+use super::losses::Sources;
+use super::verdict::Promise;
 use crate::blackbox::record::{FileRead, FileReadOutcome, Request};
 
 /// Checks every recorded [`FileRead`].

@@ -1,7 +1,8 @@
 //! Promise 1: an output that exists is correct, and one reported as complete exists.
 
+use super::Verdict;
 use super::history::{History, RequestHistory};
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 use crate::blackbox::output::OutputStatus;
 use crate::blackbox::record::Effect;
 

@@ -1,8 +1,9 @@
 //! The documented lines and exit statuses of `cep get`, and the absence of crashes.
 
+use super::Verdict;
 use super::faults::measure_longest_gap;
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 use crate::blackbox::record::{Effect, Exit, Line};
 
 /// Progress is documented to appear every second. The remainder allows for a loaded machine.

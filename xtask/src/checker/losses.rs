@@ -2,16 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::facts::{has_recent_blockage, is_blocked};
+use super::facts::{RECOVERY_LIMIT_S, REPORT_LIMIT_S, has_recent_blockage, is_blocked};
 use super::faults::{Interval, merge_intervals};
 use super::history::{History, RequestHistory};
 use crate::blackbox::ranges::{Ranges, expand_selection, intersect_ranges, subtract_ranges};
 use crate::blackbox::record::{Effect, Request};
-
-/// The limit for a report, and for any other silence.
-pub const REPORT_LIMIT_S: f64 = 30.0;
-/// A holder that has been reachable for this long must have been found by the worker.
-pub const RECOVERY_LIMIT_S: f64 = 10.0;
 
 /// What a loss allows. Each level allows what the lower ones do.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]

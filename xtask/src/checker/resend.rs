@@ -1,7 +1,8 @@
 //! Promise 5: durably received bytes are not sent again, by the worker's and the network's count.
 
+use super::Verdict;
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 use crate::blackbox::ranges::count_bytes;
 use crate::blackbox::record::{Client, Effect};
 

@@ -1,8 +1,9 @@
 //! A revoked credential receives no byte after 10 s, and its commands fail.
 
+use super::Verdict;
 use super::faults::Interval;
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 use crate::blackbox::record::Effect;
 
 const REVOCATION_LIMIT_S: f64 = 10.0;

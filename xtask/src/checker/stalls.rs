@@ -1,10 +1,12 @@
 //! Promise 4: a request never hangs silently, and a `stalled` event replaces no report.
 
+use super::Verdict;
 use super::availability::count_held_bytes;
+use super::facts::REPORT_LIMIT_S;
 use super::faults::{Interval, list_gaps, measure_longest_gap};
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::losses::{REPORT_LIMIT_S, Severity, Sources};
-use super::{Promise, Verdict};
+use super::losses::{Severity, Sources};
+use super::verdict::Promise;
 use crate::blackbox::ranges::{Ranges, count_bytes, subtract_ranges};
 use crate::blackbox::record::{Client, Effect, Line};
 

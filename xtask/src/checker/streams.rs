@@ -1,9 +1,11 @@
 //! A stream delivers a correct prefix of its request, and ends early only at a reported byte.
 
+use super::Verdict;
+use super::facts::RECOVERY_LIMIT_S;
 use super::history::{AttemptHistory, History, RequestHistory};
-use super::losses::{RECOVERY_LIMIT_S, Sources};
+use super::losses::Sources;
 use super::stalls::is_stalled;
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 use crate::blackbox::ranges::{Ranges, count_bytes};
 use crate::blackbox::record::Effect;
 

@@ -1,5 +1,6 @@
 //! One verified block of the cache, in memory or in a file.
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -8,9 +9,21 @@ use cep_layout::{RangeSet, SegmentRecord, VersionId};
 use cep_messages::pull::BlockRequest;
 use cep_proof::Anchors;
 use cep_store::cache::{CachedBlock, encode_block};
+use parking_lot::Mutex;
 
-use super::SlabPin;
-use super::disk::StoredBlock;
+/// The payload of a block in a file.
+pub(crate) struct StoredBlock {
+    pub leaves: RangeSet,
+    /// Gone once the file has been dropped.
+    pub(super) file: Weak<File>,
+    pub(super) offset: u64,
+    pub(super) length: usize,
+    /// Its copy in memory. The lock is held during a load.
+    pub(super) loaded: Mutex<Weak<Block>>,
+}
+
+/// While a clone exists, a task has yet to get a block of the slab, which is then evicted last.
+pub(crate) type SlabPin = Arc<u64>;
 
 pub(crate) struct Block {
     /// Unique in this process.

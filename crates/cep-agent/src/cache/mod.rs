@@ -7,6 +7,7 @@
 mod block;
 mod disk;
 mod slabs;
+mod spill;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,14 +23,11 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use block::Storage;
-pub(crate) use block::{Block, collect_contents};
+pub(crate) use block::{Block, SlabPin, collect_contents};
 use disk::Disk;
 pub use disk::DiskOptions;
-pub(crate) use slabs::SlabPin;
-use slabs::{SLAB_BYTES, Slabs};
-
-/// The smallest cache in memory.
-pub const MIN_CACHE_BYTES: u64 = 4 * SLAB_BYTES as u64;
+pub use slabs::MIN_CACHE_BYTES;
+use slabs::Slabs;
 
 /// Learns of the changes of one version in their order. Its methods run under the lock of the cache.
 pub(crate) trait Observer: Send + Sync {

@@ -12,6 +12,7 @@ use lru::LruCache;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Block;
+use super::block::SlabPin;
 
 /// It exceeds the largest pull.
 pub(super) const SLAB_BYTES: usize = 8 << 20;
@@ -24,8 +25,8 @@ const EXPENSIVE_SLAB_DURATION: Duration = Duration::from_millis(8);
 const MIN_CAPACITY_DIVISOR: u64 = 3;
 const GROWTH_TIME_DIVISOR: u32 = 32;
 
-/// While a clone exists, a task has yet to get a block of the slab, which is then evicted last.
-pub(crate) type SlabPin = Arc<u64>;
+/// The smallest cache in memory.
+pub const MIN_CACHE_BYTES: u64 = 4 * SLAB_BYTES as u64;
 
 struct Slab {
     /// The unused rest of its memory.

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use cep_core::monitor::CHECK_INTERVAL;
-use cep_core::worker::{Demand, Stall, Worker};
-use cep_layout::{PeerId, RangeSet};
+use cep_core::worker::{Demand, Worker};
+use cep_layout::RangeSet;
 use cep_messages::session::{AgentRegistration, Registration};
 use cep_messages::share::Share;
 use cep_peer::internal::{Attachment, AttachmentEvent, Receiver};
@@ -20,8 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::Upstream;
 use super::layouts::Footprint;
 use super::store::{CacheEvent, CacheStore};
-use crate::Host;
-use crate::subscription::Subscription;
+use crate::host::{Group, GroupStatus, Host, Subscription};
 
 /// The shortest interval between two updates of the demand, and its ratio to the time of one.
 const MIN_DEMAND_INTERVAL: Duration = Duration::from_millis(2);
@@ -34,28 +33,6 @@ const DRAIN_DURATION: Duration = Duration::from_secs(1);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a new receiver waits for the address of the range server, which needs a leader.
 const RELAY_ADDRESS_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(crate) struct Group {
-    pub(super) footprint: Footprint,
-    pub peer: PeerId,
-    pub(super) replacement_delay: Duration,
-    replaceable_at: Mutex<Instant>,
-    receiver: OnceLock<Weak<Receiver>>,
-    /// Among them are tasks that have ended or moved to another group.
-    tasks: Mutex<Vec<Arc<Subscription>>>,
-    pub demand_changed: Notify,
-    /// Notified when it has lost a task, or has none left.
-    group_changed: Arc<Notify>,
-    has_lost_task: AtomicBool,
-    is_intact: AtomicBool,
-    /// Cancelled under the lock of `tasks`.
-    pub(super) retirement: CancellationToken,
-}
-
-pub(crate) struct GroupStatus {
-    pub unsupported: RangeSet,
-    pub stall: Stall,
-}
 
 impl Group {
     pub(super) fn new(
@@ -125,12 +102,12 @@ impl Group {
         self.demand_changed.notify_one();
     }
 
-    pub(super) fn has_lost_task(&self) -> bool {
+    pub(crate) fn has_lost_task(&self) -> bool {
         self.has_lost_task.load(Ordering::Relaxed)
     }
 
     /// Returns whether each selected leaf is cached or needed, so that a further task adds no pull of others.
-    pub(super) fn is_intact(&self) -> bool {
+    pub(crate) fn is_intact(&self) -> bool {
         self.is_intact.load(Ordering::Relaxed) && !self.has_lost_task()
     }
 

@@ -17,7 +17,7 @@ const MAX_GROWTH_BYTES: usize = 16 << 10;
 
 /// A request, or a union of requests.
 #[derive(Clone)]
-pub(super) struct Footprint {
+pub(crate) struct Footprint {
     pub layout: Arc<RequestLayout>,
     pub cells: RangeSet,
 }

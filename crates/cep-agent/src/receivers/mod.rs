@@ -9,23 +9,23 @@
 //! the last, unless the receiver runs out of work.
 
 mod group;
-mod layouts;
+pub(crate) mod layouts;
 mod store;
+mod upstream;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_peer::internal::Pool;
-use cep_session::{SchedulerClient, run_blocking};
+use cep_session::run_blocking;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Host;
-use crate::subscription::Subscription;
-pub(crate) use group::{Group, GroupStatus};
+use crate::host::Subscription;
+pub(crate) use crate::host::{Group, GroupStatus};
 use layouts::Footprint;
+pub(crate) use upstream::Upstream;
 
 /// The bounds of the time from the start of a group to its replacement.
 const MIN_REPLACEMENT_DELAY: Duration = Duration::from_millis(20);
@@ -35,13 +35,6 @@ const MAX_YOUNG_GROUP_COUNT: usize = 2;
 const YOUNG_GROUP_DURATION: Duration = Duration::from_secs(10);
 /// The limit of the groups that only relay. The leader has a session for each.
 const MAX_IDLE_GROUP_COUNT: usize = 32;
-
-/// The way of one credential to the cluster.
-pub(crate) struct Upstream {
-    pub host: Arc<Host>,
-    pub client: SchedulerClient,
-    pub pool: Pool,
-}
 
 /// Dropping it ends the receivers.
 pub(crate) struct Receivers {

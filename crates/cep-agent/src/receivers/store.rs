@@ -11,8 +11,8 @@ use cep_store::worker::WriteError;
 use cep_store::{BlockSource, BlockStore};
 use tokio::sync::mpsc;
 
-use crate::Host;
 use crate::cache::{Block, Observer, collect_contents};
+use crate::host::Host;
 
 pub(super) enum CacheEvent {
     /// Another receiver, or a direct read, has stored these leaves.

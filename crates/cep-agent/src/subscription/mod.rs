@@ -4,32 +4,29 @@
 //! is pulled for it. A stream instead has its window pulled, since it needs the earliest bytes first.
 
 mod prefetch;
-mod queue;
+pub(crate) mod queue;
 mod sender;
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cep_core::worker::{Positions, Stall, StallReason};
-use cep_layout::{RangeSet, RequestLayout};
-use cep_messages::share::JobName;
-use cep_peer::Holders;
-use cep_peer::internal::agent_protocol::{DemandChange, Status, StreamDemand, Subscribe};
+use cep_layout::RangeSet;
+use cep_peer::internal::agent_protocol::{DemandChange, Status, Subscribe};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
 use cep_session::run_blocking;
 use cep_transport::{Error, RateLimiter};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use tokio_util::sync::CancellationToken;
 
-use crate::Host;
 use crate::cache::{Block, Observer};
 use crate::credentials::Credential;
+use crate::host::{Host, Subscription, SubscriptionState};
 use crate::receivers::{Group, GroupStatus};
-use queue::{Batch, Queue};
+use queue::Batch;
 pub(crate) use sender::send_blocks;
 
 /// The backlogs of all tasks together get this fraction of the cache. Pulls in flight may add as much.
@@ -58,64 +55,6 @@ const STREAM_POLICY: BatchPolicy = BatchPolicy {
 };
 /// A stream with a smaller window would wait for each batch, since nothing more is pulled until it is sent.
 const MIN_BATCHED_WINDOW_BYTES: u64 = 1 << 20;
-
-/// The subscriptions by their tokens.
-#[derive(Default)]
-pub(crate) struct Subscriptions {
-    table: Mutex<FxHashMap<u128, Arc<Subscription>>>,
-    count: AtomicUsize,
-}
-
-impl Subscriptions {
-    fn find(&self, token: u128) -> Option<Arc<Subscription>> {
-        self.table.lock().get(&token).cloned()
-    }
-
-    fn has_large_request(&self) -> bool {
-        let table = self.table.lock();
-        (table.values()).any(|it| it.layout.requested_bytes() > 2 * prefetch::MAX_SMALL_BYTES)
-    }
-
-    fn set(&self, token: u128, subscription: Option<Arc<Subscription>>) {
-        let mut table = self.table.lock();
-        table.remove(&token);
-        table.extend(subscription.map(|subscription| (token, subscription)));
-        self.count.store(table.len(), Ordering::Relaxed);
-    }
-}
-
-pub(crate) struct Subscription {
-    host: Arc<Host>,
-    pub layout: Arc<RequestLayout>,
-    pub cells: RangeSet,
-    positions: Positions,
-    pub holders: Holders,
-    pub job: JobName,
-    pub download_limit: Option<u64>,
-    limiter: RateLimiter,
-    pub started_at: Instant,
-    waited: Duration,
-    state: Mutex<State>,
-    /// Notified when the backlog becomes due earlier, or is due and has more than one frame.
-    due_changed: Notify,
-    /// Closes its connections. The task then subscribes again, or goes on by itself.
-    pub end: CancellationToken,
-}
-
-#[derive(Default)]
-struct State {
-    queue: Queue,
-    stream: Option<StreamDemand>,
-    /// When the backlog is to be sent. It stays due until nothing more can be sent.
-    due_at: Option<Instant>,
-    /// The backlog that makes it due at once.
-    batch_bytes: u64,
-    /// Set when the backlog reaches the share, until it has fallen to half of that.
-    is_saturated: bool,
-    group: Weak<Group>,
-    /// The last status of any of its groups. A new group has none at first.
-    status: Option<Arc<GroupStatus>>,
-}
 
 /// What one task wants its receiver to pull.
 pub(crate) struct TaskDemand {
@@ -200,7 +139,7 @@ impl Observer for Subscription {
 impl Subscription {
     fn new(host: Arc<Host>, request: Subscribe) -> Self {
         let positions = Positions::new(request.layout.clone());
-        let mut state = State::default();
+        let mut state = SubscriptionState::default();
         if let Some(stream) = &request.stream {
             state.queue.deferred = positions.select_from_packed_offset(stream.admitted.end);
         }
@@ -299,7 +238,7 @@ impl Subscription {
     }
 
     /// Decides when the backlog, which has grown, is due.
-    fn schedule_batch(&self, state: &mut State) {
+    fn schedule_batch(&self, state: &mut SubscriptionState) {
         let now = Instant::now();
         if state.due_at.is_none() {
             let policy = match &state.stream {
@@ -319,7 +258,7 @@ impl Subscription {
         }
     }
 
-    fn set_due(&self, state: &mut State, time: Instant) {
+    fn set_due(&self, state: &mut SubscriptionState, time: Instant) {
         if state.due_at.is_none_or(|due_at| time < due_at) {
             state.due_at = Some(time);
             self.due_changed.notify_one();
@@ -358,7 +297,7 @@ impl Subscription {
         .await;
     }
 
-    fn update_saturation(&self, state: &mut State) {
+    fn update_saturation(&self, state: &mut SubscriptionState) {
         let limit_bytes = self.get_share() / if state.is_saturated { 2 } else { 1 };
         let is_saturated = state.stream.is_none() && state.queue.backlog_bytes >= limit_bytes;
         if std::mem::replace(&mut state.is_saturated, is_saturated) != is_saturated {
@@ -366,7 +305,7 @@ impl Subscription {
         }
     }
 
-    fn wake_group(&self, state: &State) {
+    fn wake_group(&self, state: &SubscriptionState) {
         (state.group.upgrade()).inspect(|group| group.demand_changed.notify_one());
     }
 

@@ -12,12 +12,10 @@ use cep_peer::internal::agent_protocol::ReadRequest;
 use futures_util::future::join_all;
 use tokio::time::{sleep_until, timeout_at};
 
-use super::Subscription;
 use crate::credentials::Credential;
+use crate::host::{MAX_SMALL_BYTES, Subscription};
 use crate::reads::cache_leaves;
 
-/// The limits of a small request.
-pub(super) const MAX_SMALL_BYTES: u64 = 1 << 20;
 const MAX_READ_COUNT: usize = 64;
 /// The span of one read.
 const READ_LEAF_COUNT: u64 = MAX_SMALL_BYTES / LEAF_BYTES;

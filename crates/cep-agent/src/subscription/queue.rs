@@ -19,7 +19,7 @@ struct Entry {
 }
 
 /// Leaves of one block that are now the task's.
-pub(super) struct Piece {
+pub(crate) struct Piece {
     pub segment: SegmentId,
     pub content: Arc<CachedBlock>,
     pub leaves: RangeSet,
@@ -27,14 +27,14 @@ pub(super) struct Piece {
 
 /// What to do next for the task.
 #[derive(Default)]
-pub(super) struct Batch {
+pub(crate) struct Batch {
     pub pieces: Vec<Piece>,
     /// The block that follows them, if that is in a file. Its copy in memory must be queued.
     pub unloaded: Option<Arc<Block>>,
 }
 
 #[derive(Default)]
-pub(super) struct Queue {
+pub(crate) struct Queue {
     /// The positions that have yet to be sent. They may include unselected ones.
     pub missing: PositionSet,
     /// The positions beyond the window of a stream.

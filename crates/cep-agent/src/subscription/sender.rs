@@ -16,9 +16,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Subscription;
 use super::queue::{Batch, Piece};
-use crate::Host;
+use crate::host::{Host, Subscription};
 
 /// A task's frames have this share of its request, within the bounds. Each page of its buffer costs an
 /// allocation and two page faults, and each frame a wake-up.

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use cep_layout::{FileTable, NodeId, RangeSet, SegmentId};
-use cep_messages::admin::FileRange;
 use cep_messages::replication::{
-    BatchPage, RangeSummary, SegmentBatch, SegmentKeys, get_key_segments,
+    BatchPage, FileRange, RangeSummary, SegmentBatch, SegmentKeys, get_key_segments,
 };
 
 use super::SealedVersion;

@@ -1,7 +1,7 @@
 //! Random histories of chains, compared with a model in which each version is a map of its files.
 
 use cep_layout::{
-    Extent, FileRun, Lineage, ManifestBuilder, RecordCursor, RequestLayout, Selection,
+    Extent, FileRun, Lineage, Manifest, ManifestBuilder, RecordCursor, RequestLayout, Selection,
     SelectionItem,
 };
 use cep_messages::catalog::Parent;

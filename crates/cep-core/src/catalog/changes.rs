@@ -3,7 +3,7 @@
 //! The list is not in snapshots, and it is bounded. A reader that it does not reach back to examines
 //! all versions instead.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use cep_layout::VersionId;
 
@@ -11,10 +11,6 @@ use super::Catalog;
 
 /// The number of generations that are kept.
 const MAX_CHANGE_COUNT: usize = 16_384;
-
-/// One version for each generation, oldest first. The last one belongs to the current generation.
-#[derive(Clone, Default)]
-pub(super) struct RecentChanges(VecDeque<VersionId>);
 
 impl Catalog {
     /// Returns a number that grows whenever a version is sealed, removed or given a replica.

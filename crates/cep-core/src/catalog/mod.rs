@@ -9,6 +9,7 @@
 
 mod assembly;
 mod batches;
+mod chain_table;
 #[cfg(test)]
 mod chain_tests;
 mod chains;
@@ -22,11 +23,14 @@ mod inventory;
 mod listing;
 mod open;
 mod pinned;
+mod pinned_segments;
 mod removal;
 mod repair;
+mod repair_state;
 mod runs;
 mod seal_error;
 mod seal_order;
+mod sealed_version;
 mod seals;
 #[cfg(test)]
 mod tests;
@@ -35,9 +39,7 @@ mod view;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use cep_layout::{
-    Hash, Manifest, NodeId, Placement, RangeSet, VersionId, VersionInfo, VersionName,
-};
+use cep_layout::{Hash, NodeId, RangeSet, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{
     CatalogCommand, CatalogReply, ChildSeal, NodeVersion, PublishRequest, Removal, SealId,
 };
@@ -47,44 +49,29 @@ use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 pub use assembly::Assembly;
-use chains::ChainTable;
-pub use chains::{OpenChild, SharedChain};
-use changes::RecentChanges;
+use chain_table::ChainTable;
+pub use chain_table::{OpenChild, SharedChain};
 pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
 pub(crate) use format_3::CatalogV3;
 pub(crate) use format_4::CatalogV4;
 pub use inventory::Inventory;
 pub use open::{OpenVersion, SealedContent};
-use pinned::PinnedSegments;
-pub use repair::{RepairCopies, RepairState};
+use pinned_segments::PinnedSegments;
+pub use repair_state::{RepairCopies, RepairState};
 pub use runs::{NodeRuns, PublicationRun};
 pub use seal_error::SealError;
 use seal_order::{SealOrder, SealStamp};
+pub use sealed_version::SealedVersion;
 use seals::SealTable;
 pub use view::VersionView;
 
 /// The limit of the open and sealed versions of a cluster.
 pub const MAX_VERSION_COUNT: usize = 65_536;
 
-/// A layer, and its current holders. It is the whole of a version without a parent, and keeps the name
-/// of its version for as long as any other uses its segments.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct SealedVersion {
-    pub info: VersionInfo,
-    pub manifest: Arc<Manifest>,
-    /// Replaced whenever a replica is added.
-    pub placement: Arc<Placement>,
-    /// The segments that no version uses any more. Their copies count for nothing.
-    #[serde(skip)]
-    pub unused_segments: Arc<RangeSet>,
-}
-
-impl SealedVersion {
-    fn list_all_segments(&self) -> RangeSet {
-        (0..self.manifest.segment_count().into()).into()
-    }
-}
+/// One version for each generation, oldest first. The last one belongs to the current generation.
+#[derive(Clone, Default)]
+pub(super) struct RecentChanges(VecDeque<VersionId>);
 
 /// The state machine. See the module documentation.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -9,26 +9,9 @@ use std::sync::Arc;
 use cep_layout::{NodeId, RangeSet, VersionId};
 use cep_messages::replication::{DrainId, PinnedTotals};
 use cep_messages::session::CallError;
-use serde::{Deserialize, Serialize};
 
+use super::pinned_segments::PinnedSegments;
 use super::{Catalog, SealedVersion};
-
-/// The segments of one version of which one node has pinned copies.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct PinnedSegments {
-    segments: Arc<RangeSet>,
-    byte_count: u64,
-}
-
-impl PinnedSegments {
-    /// Returns the size of those that are among `segments` of their `layer`.
-    fn count_bytes(&self, layer: &SealedVersion, segments: &RangeSet) -> u64 {
-        match self.segments.intersect(segments) {
-            selected if selected == *self.segments => self.byte_count,
-            selected => layer.count_bytes(&selected),
-        }
-    }
-}
 
 impl Catalog {
     /// Returns the drain of `node`, if it is draining.

@@ -7,12 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cep_layout::{VersionId, VersionInfo, VersionName};
+use cep_layout::{VersionId, VersionInfo};
 use cep_messages::log::UnixSeconds;
-use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalog, SealedVersion, VersionView};
+use super::SealedVersion;
 
 /// When a version was sealed.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -25,7 +24,7 @@ pub(super) struct SealStamp {
 pub(super) struct SealOrder {
     stamps: BTreeMap<VersionId, SealStamp>,
     /// The sealed versions of each `NAME`, with the log indexes of their stamps.
-    datasets: BTreeMap<String, BTreeSet<(Option<u64>, VersionId)>>,
+    pub(super) datasets: BTreeMap<String, BTreeSet<(Option<u64>, VersionId)>>,
 }
 
 impl SealOrder {
@@ -62,39 +61,5 @@ impl SealOrder {
 
     pub(super) fn get_time(&self, version: VersionId) -> Option<UnixSeconds> {
         self.stamps.get(&version).map(|stamp| stamp.time)
-    }
-}
-
-impl Catalog {
-    /// Like [`Self::find_view`], but `NAME@latest` is the most recently sealed version of `NAME`.
-    pub fn resolve_latest(&self, name: &VersionName) -> Result<VersionView, CallError> {
-        if !name.is_latest() || self.ids.contains_key(name) {
-            return self.find_view(name);
-        }
-        let dataset = name.get_dataset();
-        self.require_view(self.find_latest_id(dataset).ok_or_else(|| {
-            CallError::NotFound(format!(
-                "version {name} does not exist: {dataset} has no sealed version"
-            ))
-        })?)
-    }
-
-    /// Fails if a publication into `name` would create a version named `latest`.
-    pub fn check_not_reserved(&self, name: &VersionName) -> Result<(), CallError> {
-        if name.is_latest() && !self.ids.contains_key(name) {
-            return Err(CallError::Invalid(format!(
-                "cannot publish {name}: `latest` is the alias of the most recently sealed version; \
-                 publish under another version name"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Returns the version that `latest` means for `dataset`. A stored version with that name,
-    /// which earlier releases allowed, takes precedence.
-    pub(super) fn find_latest_id(&self, dataset: &str) -> Option<VersionId> {
-        let literal_name: VersionName = format!("{dataset}@latest").parse().ok()?;
-        let find_most_recent = || Some(self.seal_order.datasets.get(dataset)?.last()?.1);
-        (self.ids.get(&literal_name).copied()).or_else(find_most_recent)
     }
 }

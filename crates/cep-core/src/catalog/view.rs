@@ -262,3 +262,37 @@ impl FileTable for Files<'_> {
         }
     }
 }
+
+impl Catalog {
+    /// Like [`Self::find_view`], but `NAME@latest` is the most recently sealed version of `NAME`.
+    pub fn resolve_latest(&self, name: &VersionName) -> Result<VersionView, CallError> {
+        if !name.is_latest() || self.ids.contains_key(name) {
+            return self.find_view(name);
+        }
+        let dataset = name.get_dataset();
+        self.require_view(self.find_latest_id(dataset).ok_or_else(|| {
+            CallError::NotFound(format!(
+                "version {name} does not exist: {dataset} has no sealed version"
+            ))
+        })?)
+    }
+
+    /// Fails if a publication into `name` would create a version named `latest`.
+    pub fn check_not_reserved(&self, name: &VersionName) -> Result<(), CallError> {
+        if name.is_latest() && !self.ids.contains_key(name) {
+            return Err(CallError::Invalid(format!(
+                "cannot publish {name}: `latest` is the alias of the most recently sealed version; \
+                 publish under another version name"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the version that `latest` means for `dataset`. A stored version with that name,
+    /// which earlier releases allowed, takes precedence.
+    pub(super) fn find_latest_id(&self, dataset: &str) -> Option<VersionId> {
+        let literal_name: VersionName = format!("{dataset}@latest").parse().ok()?;
+        let find_most_recent = || Some(self.seal_order.datasets.get(dataset)?.last()?.1);
+        (self.ids.get(&literal_name).copied()).or_else(find_most_recent)
+    }
+}

@@ -18,6 +18,7 @@ mod step_budget;
 #[cfg(test)]
 mod tests;
 mod total_progress;
+mod version_table;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -43,9 +44,9 @@ pub use rates::DownloadSlot;
 use rates::Rates;
 use sites::SiteCaches;
 pub use step_budget::{MAX_BATCH_EVENTS, StepBudget};
-use versions::Versions;
 
 use crate::state::ClusterState;
+use version_table::Versions;
 
 /// The leader asks for a step at least this often, for the search for abandoned requests.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(500);

@@ -8,7 +8,7 @@
 //! For the planner and the caches, a chain is one version that grows. Holders announce its layers one by
 //! one, and this module combines those.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use cep_messages::dispatch::Holdings;
 use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::session::{CloseReason, Subject};
 
+use super::version_table::{Layer, Versions};
 use super::{Leader, SessionId, SessionKind};
 use crate::catalog::{Catalog, SharedChain};
 
@@ -25,54 +26,6 @@ use crate::catalog::{Catalog, SharedChain};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The limit of the loaded versions without receivers.
 const MAX_IDLE_COUNT: usize = 64;
-
-#[derive(Default)]
-pub(super) struct Versions {
-    /// The generation of the catalog at the last synchronization.
-    generation: Option<u64>,
-    layers: BTreeMap<VersionId, Layer>,
-    /// What the planner can load, by the IDs that readers use.
-    sealed: BTreeMap<VersionId, (Arc<Manifest>, Arc<Placement>)>,
-    /// Those of `sealed` that are chains.
-    chains: BTreeMap<VersionId, SharedChain>,
-    /// The versions that the planner has, each with the number of its receivers' sessions.
-    loaded: BTreeMap<VersionId, usize>,
-    /// The loaded versions without receivers, each with the time at which its last one left.
-    idle: VecDeque<(Duration, VersionId)>,
-}
-
-struct Layer {
-    placement: Arc<Placement>,
-    /// The root of its chain, or its own ID.
-    root: VersionId,
-    has_view: bool,
-}
-
-impl Versions {
-    /// Returns what `table` announces of `version`, in the planner's IDs.
-    fn find_holdings(&self, table: &HoldingsTable, version: VersionId) -> Option<Holdings> {
-        let Some(chain) = self.chains.get(&version) else {
-            return table.get(version);
-        };
-        let (files, mut combined) = (chain.get_all_files(version)?, None);
-        for layer in 0..files.layer_count() {
-            let Some(holdings) = table.get(chain.get_layer_id(layer)) else {
-                continue;
-            };
-            let combined = combined.get_or_insert_with(|| Holdings::new(version, RangeSet::new()));
-            let ids = chain.tables.get_layer_segments(layer);
-            let segments = holdings.segments.clip(0..ids.len() as u64);
-            combined.segments.push_shifted(&segments, ids.start.into());
-            (combined.damaged_cells)
-                .push_shifted(&files.convert_cells(layer, &holdings.damaged_cells), 0);
-        }
-        combined
-    }
-
-    pub(super) fn is_synchronized(&self) -> bool {
-        self.generation.is_some()
-    }
-}
 
 impl Leader {
     /// Returns the number of versions for which the planner has tables.

@@ -35,7 +35,7 @@ struct TermRecord {
 
 /// The summary of a log, including its compacted part.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct History {
+pub struct LogHistory {
     /// Earlier entries were dropped at [`MAX_TERM_COUNT`], or were compacted by a format version
     /// without markers.
     terms: VecDeque<TermRecord>,
@@ -44,7 +44,7 @@ pub struct History {
     committed: LogPosition,
 }
 
-impl History {
+impl LogHistory {
     pub fn last(&self) -> LogPosition {
         self.last
     }

@@ -33,7 +33,7 @@ use cep_messages::epoch::Epoch;
 use cep_messages::raft::{Incarnation, LogPosition, Probe, ProbeReply, ReplicaId, ReplicaPosition};
 
 pub use epoch::{EpochRecord, NoMajority, check_majority, choose_epoch_number};
-pub use history::{History, TermMarker};
+pub use history::{LogHistory, TermMarker};
 
 /// What a replica must do after it has heard of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

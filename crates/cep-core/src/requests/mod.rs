@@ -21,6 +21,8 @@ use cep_messages::session::{CallError, InstanceId, Outcome};
 use serde::{Deserialize, Serialize};
 
 use records::Records;
+pub use records::RequestRecord;
+pub use retention::RETENTION_SECONDS;
 use retention::Retention;
 
 /// The most active requests.
@@ -32,55 +34,9 @@ pub const MAX_SELECTION_BYTES: u64 = 8 << 20;
 /// The largest sum of the encoded selections of all records. It bounds the leader's memory for
 /// the attached requests.
 pub const MAX_TOTAL_SELECTION_BYTES: u64 = 1 << 30;
-/// How long the record of an ended request is kept.
-pub const RETENTION_SECONDS: u64 = 24 * 60 * 60;
 
 /// The most revocations that [`RequestTable::iter_revoked_since`] returns.
 const MAX_RECENT_REVOCATIONS: usize = 16_384;
-
-/// The latest incarnation of a request.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RequestRecord {
-    pub registration: StoredRegistration,
-    /// `NAME@VERSION`, which outlives the version.
-    pub version_name: String,
-    pub requested_bytes: u64,
-    pub owner: String,
-    pub peer: PeerId,
-    pub state: RequestState,
-    pub registered_at: UnixSeconds,
-    pub ended_at: Option<UnixSeconds>,
-    instance: InstanceId,
-}
-
-impl RequestRecord {
-    /// Refuses a caller other than the owner.
-    pub fn check_owner(&self, caller: &str) -> Result<(), CallError> {
-        if self.owner == caller {
-            return Ok(());
-        }
-        Err(CallError::Denied(format!(
-            "request {} belongs to {:?}, not to {caller:?}",
-            self.registration.request, self.owner
-        )))
-    }
-
-    /// Refuses a registration with another version or selection than this record's.
-    pub fn check_registration(&self, registration: &StoredRegistration) -> Result<(), CallError> {
-        if self.registration == *registration {
-            return Ok(());
-        }
-        Err(CallError::Invalid(format!(
-            "request {} exists with another version or selection",
-            registration.request
-        )))
-    }
-
-    /// Returns whether `peer` is this record's incarnation and has not ended.
-    pub fn is_active_as(&self, peer: PeerId) -> bool {
-        self.peer == peer && self.state == RequestState::Active
-    }
-}
 
 /// Every active request, and the recently ended ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -6,10 +6,53 @@ use std::sync::Arc;
 
 use cep_layout::{PeerId, RequestId, VersionId};
 use cep_messages::admin::RequestState;
-use cep_messages::log::UnixSeconds;
+use cep_messages::log::{StoredRegistration, UnixSeconds};
+use cep_messages::session::{CallError, InstanceId};
 use serde::{Deserialize, Serialize};
 
-use super::RequestRecord;
+/// The latest incarnation of a request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestRecord {
+    pub registration: StoredRegistration,
+    /// `NAME@VERSION`, which outlives the version.
+    pub version_name: String,
+    pub requested_bytes: u64,
+    pub owner: String,
+    pub peer: PeerId,
+    pub state: RequestState,
+    pub registered_at: UnixSeconds,
+    pub ended_at: Option<UnixSeconds>,
+    pub(super) instance: InstanceId,
+}
+
+impl RequestRecord {
+    /// Refuses a caller other than the owner.
+    pub fn check_owner(&self, caller: &str) -> Result<(), CallError> {
+        if self.owner == caller {
+            return Ok(());
+        }
+        Err(CallError::Denied(format!(
+            "request {} belongs to {:?}, not to {caller:?}",
+            self.registration.request, self.owner
+        )))
+    }
+
+    /// Refuses a registration with another version or selection than this record's.
+    pub fn check_registration(&self, registration: &StoredRegistration) -> Result<(), CallError> {
+        if self.registration == *registration {
+            return Ok(());
+        }
+        Err(CallError::Invalid(format!(
+            "request {} exists with another version or selection",
+            registration.request
+        )))
+    }
+
+    /// Returns whether `peer` is this record's incarnation and has not ended.
+    pub fn is_active_as(&self, peer: PeerId) -> bool {
+        self.peer == peer && self.state == RequestState::Active
+    }
+}
 
 /// Records are shared, so that the copy for a snapshot blocks the log only briefly.
 type RecordMap = BTreeMap<RequestId, Arc<RequestRecord>>;

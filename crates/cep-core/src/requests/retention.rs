@@ -6,7 +6,8 @@ use cep_layout::RequestId;
 use cep_messages::log::{LeaderAge, UnixSeconds};
 use serde::{Deserialize, Serialize};
 
-use super::RETENTION_SECONDS;
+/// How long the record of an ended request is kept.
+pub const RETENTION_SECONDS: u64 = 24 * 60 * 60;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Retention {

@@ -37,7 +37,7 @@ struct QueuedPull {
     remaining_bytes: u64,
 }
 
-struct Holder {
+struct ModelHolder {
     behavior: Behavior,
     queue: VecDeque<QueuedPull>,
     heard_at: Duration,
@@ -57,7 +57,7 @@ struct Block {
 struct Model {
     now: Duration,
     link_bytes_per_s: u64,
-    holders: Vec<Holder>,
+    holders: Vec<ModelHolder>,
     meters: SourceMeters,
     monitor: HolderMonitor,
     block_count: usize,
@@ -78,7 +78,7 @@ fn get_index(source: Source) -> usize {
 
 impl Model {
     fn new(link_bytes_per_s: u64, behaviors: &[Behavior]) -> Self {
-        let create_holder = |&behavior| Holder {
+        let create_holder = |&behavior| ModelHolder {
             behavior,
             queue: VecDeque::new(),
             heard_at: Duration::ZERO,
@@ -168,7 +168,7 @@ impl Model {
         if self.recovery_at == Some(self.now) {
             self.holders[0].behavior = Behavior::Sending(FAST_BYTES_PER_S);
         }
-        let is_sending = |holder: &&Holder| {
+        let is_sending = |holder: &&ModelHolder| {
             !holder.queue.is_empty() && matches!(holder.behavior, Behavior::Sending(1..))
         };
         let sender_count = self.holders.iter().filter(is_sending).count().max(1);

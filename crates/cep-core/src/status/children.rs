@@ -7,7 +7,7 @@ use cep_layout::{LayerIndex, VersionId};
 use cep_messages::admin::Availability;
 use cep_messages::repair::MAX_COPY_COUNT;
 
-use super::copy_cache::{CopySummary, CopyTotals};
+use super::copy_summary::{CopySummary, CopyTotals};
 use crate::catalog::{Catalog, SharedChain};
 
 /// The number of values in a [`CopyTotals`].

@@ -5,11 +5,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{Cell, CellId, Manifest, RangeSet, SegmentId};
-use cep_messages::admin::{
-    Availability, FileRange, MAX_MAP_SLICES, MAX_OVERVIEW_LOST_RANGES, MapSlice,
-};
+use cep_messages::admin::{Availability, MAX_MAP_SLICES, MAX_OVERVIEW_LOST_RANGES, MapSlice};
 use cep_messages::dispatch::Holdings;
 use cep_messages::repair::MAX_COPY_COUNT;
+use cep_messages::replication::FileRange;
 use itertools::Itertools;
 
 use super::segment_copies::{SegmentCopies, SegmentHolder};

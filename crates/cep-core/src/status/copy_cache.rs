@@ -8,35 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 
 use cep_layout::{Placement, VersionId};
-use cep_messages::admin::{Availability, FileRange, MapSlice};
 use cep_messages::holdings_table::HoldingsTable;
-use cep_messages::repair::MAX_COPY_COUNT;
 
 use super::announcements::{Announcements, combine_announcements, iter_unannounced};
 use super::children::{ChainChildren, ChainCount, SharedChildTotals};
-use super::copies::CopyRuns;
+use super::copy_summary::{CopySummary, CopyTotals};
 use crate::catalog::SealedVersion;
 use crate::leader::Observation;
-
-/// The bytes of a layer or a child, by their number of copies.
-#[derive(Clone, Copy)]
-pub(super) struct CopyTotals {
-    pub has_unannounced_holder: bool,
-    pub availability: Availability,
-    /// Each index has the bytes with at most that many copies.
-    pub scarce_bytes: [u64; MAX_COPY_COUNT as usize],
-}
-
-/// The copies of one layer.
-pub(super) struct CopySummary {
-    pub totals: CopyTotals,
-    /// Only the layers of a chain with children have them.
-    pub runs: Option<CopyRuns>,
-    /// Without the waiting requests.
-    pub map: Vec<MapSlice>,
-    pub lost_ranges: Vec<FileRange>,
-    pub lost_file_count: u64,
-}
 
 type SharedSummary = Arc<OnceLock<CopySummary>>;
 /// The summary of a layer and, if it belongs to a sealed child, the totals of its chain.

@@ -9,6 +9,7 @@ mod children;
 mod copies;
 mod copy_cache;
 mod copy_runs;
+mod copy_summary;
 mod jobs;
 mod requests;
 mod segment_copies;

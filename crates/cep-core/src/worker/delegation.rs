@@ -8,16 +8,8 @@ use std::time::Duration;
 use cep_layout::{PeerId, RangeSet, SegmentId};
 
 use super::leader_view::LeaderView;
-use super::{Action, Stall, StallReason, Worker};
+use super::{Action, Delegation, Stall, StallReason, Worker};
 use crate::monitor::AvailabilityWatch;
-
-pub(super) struct Delegation {
-    /// What the agent is waiting for, and its receiver.
-    pub stall: Stall,
-    pub receiver: Option<PeerId>,
-    /// The positions that have become missing since the agent was last told.
-    pub lost: RangeSet,
-}
 
 /// The positions of a block from the agent, which are in flight while it is stored.
 pub struct AcceptedBlock(RangeSet);

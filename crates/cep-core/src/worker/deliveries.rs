@@ -6,8 +6,7 @@ use cep_layout::{LEAF_BYTES, RangeSet};
 use cep_messages::dispatch::ShortfallCause;
 use cep_messages::pull::{Absence, BlockOutcome};
 
-use super::pulls::OutstandingPull;
-use super::{ClaimedBlock, Worker};
+use super::{ClaimedBlock, OutstandingPull, Worker};
 
 /// A response whose served leaves are verified and stored.
 #[derive(Clone, Debug)]

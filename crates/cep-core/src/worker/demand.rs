@@ -10,7 +10,7 @@ use cep_layout::{RangeSet, SegmentId};
 use cep_messages::dispatch::StreamWindow;
 
 use super::Worker;
-use super::positions::{PositionSet, clip};
+use super::positions::clip;
 
 /// What the tasks of a receiver need, as [positions](super::Positions).
 #[derive(Clone, Debug, Default)]
@@ -22,16 +22,6 @@ pub struct Demand {
     /// The size of the windows, if every task is a stream.
     pub ordered_bytes: Option<u64>,
     pub download_limit: Option<u64>,
-}
-
-#[derive(Default)]
-pub(super) struct DemandState {
-    dormant: PositionSet,
-    ordered_bytes: Option<u64>,
-    /// The limit of the bytes of all outstanding pulls.
-    pub free_bytes: u64,
-    /// Whether the window has changed since the last report.
-    pub has_changed: bool,
 }
 
 impl Worker {

@@ -10,8 +10,7 @@ use cep_layout::RangeSet;
 use cep_messages::dispatch::ShortfallCause;
 
 use super::assignment::AssignedSource;
-use super::pulls::OutstandingPull;
-use super::{Action, Worker};
+use super::{Action, OutstandingPull, Worker};
 
 impl Worker {
     /// Returns whether the driver may store the response to pull `id`. If so, it must then call

@@ -23,10 +23,13 @@ mod reports;
 mod sources;
 mod stall;
 mod stream;
+mod stream_window;
 mod supervision;
 #[cfg(test)]
 mod tests;
+mod throttling;
 mod unavailable;
+mod unavailable_report;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -34,23 +37,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
-use cep_messages::dispatch::{AssignmentId, UploadLoad, WorkerCommand, WorkerReport};
+use cep_layout::{NodeId, PeerId, RangeSet, RequestLayout, SegmentId, SegmentRecord};
+use cep_messages::dispatch::{AssignmentId, Rank, UploadLoad, WorkerCommand, WorkerReport};
 
-use admission::ThrottledSources;
 use assignment::{ActiveAssignment, AssignmentKey};
 pub use coverage::ClaimedBlock;
 use coverage::Coverage;
 pub use delegation::AcceptedBlock;
-use delegation::Delegation;
 pub use deliveries::Delivery;
 pub use demand::Demand;
-use demand::DemandState;
 use download_reporter::DownloadReporter;
 use leader_view::LeaderView;
 pub use positions::{PositionSet, Positions, SegmentPositions, clip as clip_positions};
-use pulls::OutstandingPull;
-pub use pulls::PlannedPull;
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 pub use reporter::{MAX_SNAPSHOT_INTERVAL, MIN_SNAPSHOT_INTERVAL, get_snapshot_delay};
 pub use reporter::{ReportKind, Reporter};
@@ -58,14 +56,64 @@ pub use sources::MIN_STALL_TIMEOUT;
 use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
 pub use stream::MIN_WINDOW_BYTES;
-use stream::Stream;
-use supervision::FIRST_PING_DELAY;
-use unavailable::Report;
-pub use unavailable::{ReportState, UnavailableExtent};
+pub use unavailable::UnavailableExtent;
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
 
 use crate::monitor::AvailabilityWatch;
 pub use crate::monitor::UnavailableReason;
+use stream_window::Stream;
+use throttling::ThrottledSources;
+pub use unavailable_report::ReportState;
+use unavailable_report::UnavailabilityReport;
+
+/// The time after which a worker that has not used its holders pings some of its holders, and their number.
+pub(super) const FIRST_PING_DELAY: Duration = Duration::from_secs(5);
+
+/// A pull for the driver to complete with anchors and send.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlannedPull {
+    pub id: u64,
+    pub address: SocketAddr,
+    pub source: Option<PeerId>,
+    /// Set if the source is a holder's own files.
+    pub node: Option<NodeId>,
+    pub rank: Option<Rank>,
+    pub priority: u8,
+    pub blocks: Vec<ClaimedBlock>,
+}
+
+pub(super) struct OutstandingPull {
+    pub address: SocketAddr,
+    /// Set if the source is a holder.
+    pub node: Option<NodeId>,
+    pub assignment: AssignmentKey,
+    pub source_index: usize,
+    pub blocks: Vec<ClaimedBlock>,
+    pub byte_count: u64,
+    pub sent_at: Duration,
+    pub is_deferred: bool,
+    pub is_cancelled: bool,
+    /// Whether the driver is storing the response.
+    pub is_accepted: bool,
+}
+
+#[derive(Default)]
+pub(super) struct DemandState {
+    dormant: PositionSet,
+    ordered_bytes: Option<u64>,
+    /// The limit of the bytes of all outstanding pulls.
+    pub free_bytes: u64,
+    /// Whether the window has changed since the last report.
+    pub has_changed: bool,
+}
+
+pub(super) struct Delegation {
+    /// What the agent is waiting for, and its receiver.
+    pub stall: Stall,
+    pub receiver: Option<PeerId>,
+    /// The positions that have become missing since the agent was last told.
+    pub lost: RangeSet,
+}
 
 /// What the driver must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,7 +173,7 @@ pub struct Worker {
     may_pull: bool,
     watch: AvailabilityWatch,
     leader: LeaderView,
-    report: Report,
+    report: UnavailabilityReport,
     reporter: Reporter,
     download_reporter: DownloadReporter,
     upload_load: UploadLoad,
@@ -187,7 +235,7 @@ impl Worker {
             next_pull_at: now,
             may_pull: false,
             leader: LeaderView::new(now),
-            report: Report::default(),
+            report: UnavailabilityReport::default(),
             reporter: Reporter::new(now),
             download_reporter: DownloadReporter::new(now),
             upload_load: UploadLoad::default(),
@@ -345,7 +393,7 @@ impl Worker {
                 self.issue_pulls(now);
                 self.end_assignments();
             }
-            self.report(now);
+            self.send_report(now);
             self.report_download(now);
         }
         self.actions.pop_front()

@@ -6,8 +6,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cep_layout::{LEAF_BYTES, NodeId, PeerId};
-use cep_messages::dispatch::Rank;
+use cep_layout::LEAF_BYTES;
 
 use super::admission::{CONGESTED_PULL_BYTES, NEW_HOLDER_DURATION};
 use super::assignment::AssignmentKey;
@@ -15,38 +14,10 @@ use super::sources::SourceState;
 use super::window::{
     MAX_QUEUED_BYTES, PullLimits, get_queue_extension, get_source_pull_limit, get_window_limit,
 };
-use super::{Action, ClaimedBlock, Worker};
+use super::{Action, OutstandingPull, PlannedPull, Worker};
 
 /// The unused time that a download limit carries over.
 const LIMIT_BURST: Duration = Duration::from_millis(20);
-
-/// A pull for the driver to complete with anchors and send.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PlannedPull {
-    pub id: u64,
-    pub address: SocketAddr,
-    pub source: Option<PeerId>,
-    /// Set if the source is a holder's own files.
-    pub node: Option<NodeId>,
-    pub rank: Option<Rank>,
-    pub priority: u8,
-    pub blocks: Vec<ClaimedBlock>,
-}
-
-pub(super) struct OutstandingPull {
-    pub address: SocketAddr,
-    /// Set if the source is a holder.
-    pub node: Option<NodeId>,
-    pub assignment: AssignmentKey,
-    pub source_index: usize,
-    pub blocks: Vec<ClaimedBlock>,
-    pub byte_count: u64,
-    pub sent_at: Duration,
-    pub is_deferred: bool,
-    pub is_cancelled: bool,
-    /// Whether the driver is storing the response.
-    pub is_accepted: bool,
-}
 
 impl Worker {
     /// Gives the free window to the assignments in order of priority.

@@ -57,7 +57,7 @@ impl Worker {
     }
 
     /// Queues a report if one is due.
-    pub(super) fn report(&mut self, now: Duration) {
+    pub(super) fn send_report(&mut self, now: Duration) {
         let report = match self.get_next_report() {
             Some((ReportKind::Snapshot, time)) if time <= now => {
                 WorkerReport::Snapshot(self.take_snapshot())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::window::DeliveryWindow;
 
 /// The longest time between two probes of a silent source.
-const PROBE_INTERVAL: Duration = crate::monitor::SUSPICION_TIMEOUT;
+const SOURCE_PROBE_INTERVAL: Duration = crate::monitor::SUSPICION_TIMEOUT;
 /// The limit of the connections to sources.
 const MAX_SOURCE_COUNT: usize = 64;
 /// A source that owes a response is slow after this many mean round trips of silence, within these
@@ -19,10 +19,10 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(6);
 const LATE_ANSWER_SILENCE: Duration = Duration::from_millis(1500);
 /// A response within this time shows that a late answer has ended an outage, and that there is no queue.
 const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(250);
-/// The unanswered probes after which a source gets one per [`PROBE_INTERVAL`], so that they cannot
+/// The unanswered probes after which a source gets one per [`SOURCE_PROBE_INTERVAL`], so that they cannot
 /// fill a slow link. They never end: only sending reveals a connection that the source has dropped.
 const MAX_PROBE_COUNT: u32 = 5;
-/// Probes are this many of their own round trips apart, up to [`PROBE_INTERVAL`]. The replies to
+/// Probes are this many of their own round trips apart, up to [`SOURCE_PROBE_INTERVAL`]. The replies to
 /// many waiting workers would otherwise take all of a slow link.
 const PROBE_SPACING_ROUND_TRIPS: u32 = 4;
 /// A relay or a cache that answers probes is slow after this long without a block. It exceeds the
@@ -61,7 +61,7 @@ impl SourceState {
     /// Returns whether a probe may be sent, and if so counts it.
     fn take_probe(&mut self, now: Duration) -> bool {
         let is_allowed =
-            self.probe_count < MAX_PROBE_COUNT || now >= self.probed_at + PROBE_INTERVAL;
+            self.probe_count < MAX_PROBE_COUNT || now >= self.probed_at + SOURCE_PROBE_INTERVAL;
         if is_allowed {
             self.unanswered_since.get_or_insert(now);
             (self.probe_count, self.probed_at) = (self.probe_count + 1, now);
@@ -216,7 +216,8 @@ impl Sources {
                 state.slow_at = now;
                 return Some(Silence::Slow);
             }
-            let spacing = (state.probe_round_trip * PROBE_SPACING_ROUND_TRIPS).min(PROBE_INTERVAL);
+            let spacing =
+                (state.probe_round_trip * PROBE_SPACING_ROUND_TRIPS).min(SOURCE_PROBE_INTERVAL);
             let is_probed = state.probe_count > 0 && state.probed_at > state.slow_at
                 || now < state.probed_at + spacing;
             (silence >= timeout / 3 && !is_probed && state.take_probe(now))

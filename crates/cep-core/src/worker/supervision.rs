@@ -3,18 +3,17 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cep_layout::RangeSet;
+use cep_layout::{NodeId, RangeSet};
 use cep_messages::dispatch::WorkerReport;
 
 use super::sources::Silence;
+use super::stall::{Stall, StallReason};
 use super::{Action, ReportState, Worker};
 use crate::monitor::{CHECK_INTERVAL, HolderMonitor, SUSPICION_TIMEOUT};
 use crate::running_clock::PAUSE_THRESHOLD;
 
 /// The limit of one sample of the timer's delay.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(50);
-/// The time after which a worker that has not used its holders pings some of its holders, and their number.
-pub(super) const FIRST_PING_DELAY: Duration = Duration::from_secs(5);
 const MAX_FIRST_PING_COUNT: usize = 8;
 
 impl Worker {
@@ -160,5 +159,43 @@ impl Worker {
         for (node, address) in pinged {
             monitor.request_ping(now, node, address);
         }
+    }
+}
+
+impl Worker {
+    /// Returns the time since the last verified byte, without the pauses of this process.
+    pub fn get_idle_time(&self) -> Duration {
+        self.checked_at.saturating_sub(self.progress_at)
+    }
+
+    /// Returns the cause of the current [`Worker::get_idle_time`].
+    pub fn describe_stall(&self) -> Stall {
+        let (unsupported, missing) = (
+            &self.watch.get_verdict().unsupported,
+            self.coverage.get_missing(),
+        );
+        let pulls = || self.pulls.values().chain(self.late_pulls.values());
+        if missing.is_empty() || self.is_storing() {
+            let (reason, nodes) = (StallReason::SlowOutput, Vec::new());
+            return Stall { reason, nodes };
+        }
+        if let Some(delegation) = &self.delegation {
+            return delegation.stall.clone();
+        }
+        let (reason, positions) = if !unsupported.is_empty() {
+            (StallReason::NoSource, unsupported)
+        } else if pulls().next().is_some() {
+            (StallReason::SlowSource, &missing)
+        } else if self.leader.has_leader(self.checked_at) {
+            (StallReason::Queued, &missing)
+        } else {
+            (StallReason::NoLeader, &missing)
+        };
+        let mut nodes: Vec<_> = self.watch.iter_holders(positions).collect();
+        let is_slow = |node: &NodeId| pulls().any(|pull| pull.node == Some(*node));
+        if reason == StallReason::SlowSource && nodes.iter().any(is_slow) {
+            nodes.retain(is_slow);
+        }
+        Stall { reason, nodes }
     }
 }

@@ -4,20 +4,9 @@ use std::time::Duration;
 
 use cep_layout::{Extent, FileId, LEAF_BYTES, NodeId, RangeSet};
 
+use super::unavailable_report::{ReportState, UnavailabilityReport};
 use super::{Action, Worker};
-use crate::monitor::{CHECK_INTERVAL, QUERY_INTERVAL, SUSPICION_TIMEOUT, UnavailableReason};
-
-/// What a report of unavailable ranges means for its request.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum ReportState {
-    /// There is no report, or relays are delivering reported bytes, or a scheduler is about to answer.
-    #[default]
-    Pending,
-    /// A holder may still have the bytes, or no leader has said whether there are further holders.
-    Unconfirmed,
-    /// Each holder has lost its lease or says that it lacks the bytes, and the leader knows no other.
-    Confirmed,
-}
+use crate::monitor::{CHECK_INTERVAL, QUERY_INTERVAL, UnavailableReason};
 
 /// Selected bytes of one segment without a reachable, intact source.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,40 +16,6 @@ pub struct UnavailableExtent {
     pub reason: UnavailableReason,
     /// The holders of the segment.
     pub holders: Vec<NodeId>,
-}
-
-/// The result of the last check.
-#[derive(Default)]
-pub(super) struct Report {
-    groups: Vec<(UnavailableReason, RangeSet)>,
-    pub state: ReportState,
-    /// Whether `groups` has been announced as confirmed. Evidence that grows old is not announced.
-    was_confirmed: bool,
-    /// When the last pause of the process ended.
-    pub resumed_at: Option<Duration>,
-    /// Whether `groups` has changed since it was announced.
-    has_unannounced_change: bool,
-    /// Whether it has every missing selected byte.
-    pub is_exhaustive: bool,
-}
-
-impl Report {
-    pub fn contains(&self, position: u64) -> bool {
-        let mut sets = self.groups.iter().map(|(_, positions)| positions);
-        sets.any(|positions| positions.contains(position))
-    }
-
-    /// Returns whether `groups` is a nonempty part of this report, and holders have not had the time
-    /// to answer since a pause. Its evidence may then be as old as that pause.
-    fn is_stale_part(&self, now: Duration, groups: &[(UnavailableReason, RangeSet)]) -> bool {
-        let is_part = |(reason, positions): &(_, RangeSet)| {
-            let mut old_groups = self.groups.iter();
-            old_groups.any(|old| old.0 == *reason && positions.subtract(&old.1).is_empty())
-        };
-        (self.resumed_at).is_some_and(|time| now < time + SUSPICION_TIMEOUT)
-            && !groups.is_empty()
-            && groups.iter().all(is_part)
-    }
 }
 
 impl Worker {
@@ -130,7 +85,7 @@ impl Worker {
         if is_announced {
             self.actions.push_back(Action::AnnounceUnavailable);
         }
-        self.report = Report {
+        self.report = UnavailabilityReport {
             is_exhaustive: !groups.is_empty()
                 && !self.coverage.is_verifying()
                 && !self.has_selected_leaf(&missing.subtract(&reported)),

@@ -9,8 +9,8 @@ use time::OffsetDateTime;
 
 use super::query::Query;
 use crate::object::format_entity_tag;
-use crate::response::Rejection;
-use crate::text::{decode_path, encode_path, escape_markup};
+use crate::response::{Rejection, decode_path};
+use crate::text::{encode_path, escape_markup};
 
 pub const BUCKET: &str = "cep";
 pub const XML_NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";

@@ -11,8 +11,9 @@ use hyper::{Method, StatusCode};
 
 use crate::Secret;
 use crate::object::ObjectReader;
-use crate::response::{Rejection, Request, Response, build_xml_response, check_method};
-use crate::text::decode_path;
+use crate::response::{
+    Rejection, Request, Response, build_xml_response, check_method, decode_path,
+};
 use listing::{BUCKET, XML_NAMESPACE};
 use query::Query;
 pub use signature::ACCESS_KEY_ID;

@@ -9,8 +9,8 @@ use time::{Date, OffsetDateTime};
 
 use super::query::Query;
 use crate::Secret;
-use crate::response::{Rejection, Request, get_header};
-use crate::text::{decode_path, encode_component, encode_path, format_hex};
+use crate::response::{Rejection, Request, decode_path, get_header};
+use crate::text::{encode_component, encode_path, format_hex};
 
 pub const ACCESS_KEY_ID: &str = "cep";
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";

@@ -9,6 +9,7 @@
 //! larger cells, for the versions that follow. Files and segments keep their IDs.
 
 mod file_map;
+mod layer;
 mod view;
 
 use std::ops::Range;
@@ -23,6 +24,7 @@ use crate::{
     CellGrid, CellId, Extent, FileId, FileTable, LayoutError, MAX_FILE_COUNT, MAX_SEGMENT_COUNT,
     Manifest, RangeSet, SegmentId,
 };
+use layer::{CellNumbering, Layer};
 
 /// A chain gets larger cells when its segments span more than this many.
 const MAX_CELL_COUNT: u64 = 1 << 21;
@@ -40,69 +42,6 @@ pub struct Chain {
     numberings: Vec<Arc<CellNumbering>>,
     /// The sum of the lengths of the segments' bounds.
     total_span: u64,
-}
-
-#[derive(Clone, Debug)]
-struct Layer {
-    manifest: Arc<Manifest>,
-    first_file: FileId,
-    first_segment: SegmentId,
-    /// The files of the layer's version, and the size of its cells.
-    files: Arc<FileMap>,
-    cell_shift: u32,
-}
-
-#[derive(Clone, Debug)]
-struct CellNumbering {
-    cell_shift: u32,
-    layer_count: usize,
-    cell_count: u32,
-    first_cells: Vec<CellId>,
-}
-
-impl CellNumbering {
-    fn new(cell_shift: u32) -> Self {
-        Self {
-            cell_shift,
-            layer_count: 0,
-            cell_count: 0,
-            first_cells: Vec::new(),
-        }
-    }
-
-    fn add_layer(&mut self, manifest: &Manifest) {
-        self.layer_count += 1;
-        for segment in 0..manifest.segment_count() {
-            let first_cell = self.cell_count;
-            self.first_cells.push(first_cell);
-            let grid = CellGrid {
-                first_cell,
-                cell_shift: self.cell_shift,
-                ..manifest.get_cell_grid(segment)
-            };
-            self.cell_count = grid.get_cells().end;
-        }
-    }
-}
-
-impl Layer {
-    fn get_files(&self) -> Range<FileId> {
-        self.first_file..self.first_file + self.manifest.file_count()
-    }
-
-    /// Returns the layer's own IDs of the segments of those of the chain's `files` that it has.
-    fn find_segments(&self, files: &RangeSet) -> RangeSet {
-        let Range { start, end } = self.get_files();
-        let get_segments = |file: u64| self.manifest.get_file_segments(file as FileId - start);
-        (files.iter_within(start.into()..end.into()))
-            .filter(|run| !run.is_empty())
-            .map(|run| get_segments(run.start).start.into()..get_segments(run.end - 1).end.into())
-            .collect()
-    }
-
-    fn get_segments(&self) -> Range<SegmentId> {
-        self.first_segment..self.first_segment + self.manifest.segment_count()
-    }
 }
 
 impl Chain {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{CellNumbering, FileMap, Layer};
+use super::FileMap;
+use super::layer::{CellNumbering, Layer};
 use crate::error::check_limit;
 use crate::manifest::{DigestBuilder, RECORD_OVERHEAD_BYTES, estimate_record_bytes};
 use crate::{

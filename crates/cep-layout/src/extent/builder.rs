@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::{Child, Extent, Repeat, RunList, Shape};
-use crate::intersect_ranges;
+use crate::{RangeSet, intersect_ranges};
 
 /// The length of a [`RunList`]. Shorter lists need narrower integers, but more children.
 const RUNS_PER_LIST: usize = 64;
@@ -159,5 +159,13 @@ impl ExtentBuilder {
                 .take_while(|piece| piece.start < window.end)
                 .for_each(|piece| self.push_clipped(&piece, &window)),
         }
+    }
+}
+
+impl From<&RangeSet> for Extent {
+    fn from(ranges: &RangeSet) -> Self {
+        let mut builder = ExtentBuilder::default();
+        ranges.iter().for_each(|range| builder.push(range.into()));
+        builder.finish()
     }
 }

@@ -23,7 +23,7 @@ use run_list::RunList;
 
 use crate::error::check_limit;
 use crate::search::find_partition;
-use crate::{LayoutError, MAX_FILE_BYTES, RangeSet};
+use crate::{LayoutError, MAX_FILE_BYTES};
 
 /// A set of bytes in one file: a part, a segment or a request's bytes. Cheap to clone.
 ///
@@ -144,14 +144,6 @@ impl From<Range<u64>> for Extent {
             0 => Self::EMPTY,
             length => Self::dense(range.start, length),
         }
-    }
-}
-
-impl From<&RangeSet> for Extent {
-    fn from(ranges: &RangeSet) -> Self {
-        let mut builder = ExtentBuilder::default();
-        ranges.iter().for_each(|range| builder.push(range.into()));
-        builder.finish()
     }
 }
 

@@ -1,6 +1,5 @@
 //! Construction and validation of a manifest, and the choice of its cell size.
 
-use super::codec::count_common_bytes;
 use super::{FileEntry, Manifest, SegmentEntry};
 use crate::error::check_limit;
 use crate::limits::*;
@@ -193,4 +192,13 @@ pub(crate) fn iter_new_directories<'a>(
     (count_common_bytes(previous, name)..name.len())
         .filter(|&index| name.as_bytes()[index] == b'/')
         .map(|index| &name[..index])
+}
+
+/// Returns the length of the longest common prefix of `left` and `right`.
+pub fn count_common_bytes(left: &str, right: &str) -> usize {
+    let (left, right) = (left.as_bytes(), right.as_bytes());
+    let words = left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0);
+    let start = 8 * words.take_while(|(left, right)| left == right).count();
+    let bytes = left[start..].iter().zip(&right[start..]);
+    start + bytes.take_while(|(left, right)| left == right).count()
 }

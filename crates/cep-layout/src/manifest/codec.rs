@@ -7,6 +7,7 @@
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::builder::count_common_bytes;
 use super::{Manifest, ManifestBuilder};
 use crate::encoding::{Reader, write_varint};
 use crate::{Extent, FileId, Hash, LayoutError};
@@ -146,15 +147,6 @@ impl<'a> DigestBuilder<'a> {
     pub fn finish(mut self) -> Hash {
         self.hasher.update(&self.buffer).finalize().into()
     }
-}
-
-/// Returns the length of the longest common prefix of `left` and `right`.
-pub fn count_common_bytes(left: &str, right: &str) -> usize {
-    let (left, right) = (left.as_bytes(), right.as_bytes());
-    let words = left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0);
-    let start = 8 * words.take_while(|(left, right)| left == right).count();
-    let bytes = left[start..].iter().zip(&right[start..]);
-    start + bytes.take_while(|(left, right)| left == right).count()
 }
 
 /// Reads values that may span several pieces.

@@ -11,10 +11,9 @@ mod directory;
 use std::fmt;
 use std::ops::Range;
 
-pub use builder::ManifestBuilder;
+pub use builder::{ManifestBuilder, count_common_bytes};
 pub(crate) use builder::{choose_cell_shift, iter_new_directories};
 pub(crate) use codec::DigestBuilder;
-pub use codec::count_common_bytes;
 pub use demand::Cell;
 pub(crate) use demand::{RECORD_OVERHEAD_BYTES, estimate_record_bytes};
 pub use directory::{FileTable, PathEntry, trim_path};

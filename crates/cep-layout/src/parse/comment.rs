@@ -3,7 +3,7 @@
 //! A term counts by its position, not by its presence: `last` must be a name and no adjective, and
 //! a unit must qualify a column and no quantity. A doubtful comment is refused.
 
-use super::header::{Column, parse_column};
+use super::column::{Column, parse_column};
 use super::rows::{DELIMITERS, count_numbers};
 
 const START_WORDS: [&str; 4] = ["offset", "start", "begin", "first"];

@@ -3,34 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::ParseError;
+use super::column::{Column, parse_column};
 use super::comment::{has_other_columns, has_other_unit};
 use super::rows::{DELIMITERS, get_fields, is_number, parse_range, read_records};
 use crate::NamedPattern;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Column {
-    File,
-    Offset,
-    Length,
-    Stride,
-    Count,
-}
-
-/// Returns the meaning of a column name, and the digits that pair a stride with its count.
-pub(super) fn parse_column(name: &str) -> Option<(Column, String)> {
-    let letters: String = name.chars().filter(|c| c.is_alphabetic()).collect();
-    let letters = letters.to_lowercase();
-    let column = match letters.trim_end_matches("bytes").trim_start_matches("byte") {
-        "file" | "filename" | "path" => Column::File,
-        "offset" | "start" => Column::Offset,
-        "length" | "len" | "size" => Column::Length,
-        "n" if letters == "nbytes" => Column::Length,
-        "stride" => Column::Stride,
-        "count" => Column::Count,
-        _ => return None,
-    };
-    Some((column, name.chars().filter(char::is_ascii_digit).collect()))
-}
 
 pub(super) fn is_header(row: &[&str]) -> bool {
     let has_column = |expected| {
@@ -45,7 +21,7 @@ pub(super) fn is_header(row: &[&str]) -> bool {
 /// The positions of the columns that a header names.
 pub(super) struct Header {
     names: Vec<String>,
-    file: Option<usize>,
+    pub(super) file: Option<usize>,
     /// The offset and the length, then each stride and its count.
     pairs: Vec<[usize; 2]>,
     /// Columns of notes. A leading column without a name holds row numbers or labels, and is not listed.

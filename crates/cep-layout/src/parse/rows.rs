@@ -2,8 +2,9 @@
 
 use std::io::Cursor;
 
+use super::ParseError;
 use super::number::parse_spreadsheet_size;
-use super::{ParseError, name_pattern, parse_pattern};
+use super::pattern::{name_pattern, parse_pattern};
 use crate::NamedPattern;
 
 /// A later delimiter wins a tie, since a comma also occurs inside numbers.

@@ -3,14 +3,24 @@
 //! A row is skipped only if it cannot be a range: it is empty, a comment, or a title before the
 //! first range. Any other row that does not parse is an error, and so is one that could be misread.
 
+use super::ParseError;
 use super::header::{Header, is_header, parse_commented_header};
 use super::rows::{
     DELIMITERS, count_numbers, get_fields, is_number, parse_comment, parse_row, read_records,
 };
-use super::{ParseError, SelectionFile};
+use crate::NamedPattern;
 
 /// The number of rows, without comments, in which the delimiter and the header are detected.
 const SAMPLE_ROW_COUNT: usize = 64;
+
+/// The content of a selection file.
+#[derive(Debug, Default)]
+pub struct SelectionFile {
+    pub patterns: Vec<NamedPattern>,
+    /// Skipped text that may name a file: the titles, and the notes of a first range without a
+    /// file. The caller must refuse one that is a path.
+    pub titles: Vec<String>,
+}
 
 pub(super) fn parse_table(text: &str) -> Result<SelectionFile, ParseError> {
     let delimiter = DELIMITERS

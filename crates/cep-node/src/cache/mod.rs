@@ -18,7 +18,7 @@ use cep_messages::cache::{
 };
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
-use cep_peer::internal::{Lane, Pool, Replicas};
+use cep_peer::internal::{Pool, Replicas, TrafficClass};
 use cep_proof::{Anchors, Tree, get_leaves};
 use cep_server::{CacheOrigin, Demand};
 use cep_session::SchedulerClient;
@@ -432,7 +432,7 @@ impl Cache {
             read_ahead,
             ..Pull::new(segment.version, vec![request])
         };
-        let mut fetch = self.pool.create_fetch(Lane::Direct, pull, sources);
+        let mut fetch = self.pool.create_fetch(TrafficClass::Direct, pull, sources);
         loop {
             let (source, mut response) = fetch.next_response().await.ok()?;
             let served = response.blocks.pop()?;

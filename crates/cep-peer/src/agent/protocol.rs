@@ -19,7 +19,7 @@ use cep_messages::share::{JobId, JobName};
 use serde::{Deserialize, Serialize};
 
 use crate::Holders;
-use crate::pool::{FetchCounts, Refusal};
+use crate::pool::{FetchCounts, FetchRefusal};
 
 /// Asks for each of the `needed` leaves once, in any order.
 #[derive(Serialize, Deserialize)]
@@ -101,7 +101,7 @@ pub struct ReadRequest {
 #[derive(Serialize, Deserialize)]
 pub struct ReadReply {
     pub id: u64,
-    pub result: Result<(), Refusal>,
+    pub result: Result<(), FetchRefusal>,
     /// What the holders have sent for this read.
     pub counts: FetchCounts,
 }

@@ -22,7 +22,7 @@ use super::packed::{FileSelection, LocatedRead};
 use super::statistics::SharedStatistics;
 use crate::agent::AgentReads;
 use crate::agent::protocol::ReadRequest;
-use crate::pool::{Fetch, Lane, Pool, Refusal};
+use crate::pool::{Fetch, FetchRefusal, Pool, TrafficClass};
 
 /// A batch whose leaves have more bytes than this is left to the scheduler.
 pub(super) const MAX_DIRECT_BYTES: u64 = 32 << 20;
@@ -89,7 +89,7 @@ pub(super) struct DirectFetch<'a> {
     buffers: Vec<Vec<u8>>,
     blocks: Vec<PlannedBlock<'a>>,
     /// The last outcome of each block, or `None` if no attempt of it has finished.
-    outcomes: Vec<Option<Result<(), Refusal>>>,
+    outcomes: Vec<Option<Result<(), FetchRefusal>>>,
 }
 
 impl<'a> DirectFetch<'a> {
@@ -181,8 +181,11 @@ impl<'a> DirectFetch<'a> {
     }
 }
 
-fn has_failed(outcome: Option<Result<(), Refusal>>) -> bool {
-    matches!(outcome, Some(Err(Refusal::Silent | Refusal::Exhausted)))
+fn has_failed(outcome: Option<Result<(), FetchRefusal>>) -> bool {
+    matches!(
+        outcome,
+        Some(Err(FetchRefusal::Silent | FetchRefusal::Exhausted))
+    )
 }
 
 /// Cuts `files` into blocks. Returns `None` if they need too many leaves or connections, or if
@@ -264,7 +267,7 @@ pub fn create_direct_fetch(
         is_referable: true,
         ..Pull::new(version, vec![block])
     };
-    pool.create_fetch(Lane::Direct, pull, sources.take(MAX_REPLICA_COUNT))
+    pool.create_fetch(TrafficClass::Direct, pull, sources.take(MAX_REPLICA_COUNT))
 }
 
 /// Returns what `agent` has got for `block`, or none if it has failed.
@@ -274,7 +277,7 @@ async fn read_from_agent(
     file: &FileSelection,
     block: &PlannedBlock<'_>,
     statistics: &SharedStatistics,
-) -> Option<Result<BlockData, Refusal>> {
+) -> Option<Result<BlockData, FetchRefusal>> {
     let (LocatedSegment { record, replicas }, leaves) = (block.segment, &block.request.leaves);
     let build_request = |id| ReadRequest {
         id,
@@ -306,7 +309,7 @@ async fn fetch_block(
     fetch: &mut Fetch,
     file: &FileSelection,
     block: &PlannedBlock<'_>,
-) -> Result<BlockData, Refusal> {
+) -> Result<BlockData, FetchRefusal> {
     loop {
         let (source, mut response) = fetch.next_response().await?;
         let Some(served) =

@@ -9,11 +9,13 @@ use cep_session::{Error, ErrorKind};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::ClientError;
 use super::direct::DirectFetch;
+use super::failure_policy::FailurePolicy;
 use super::losses::PendingRead;
 use super::packed::unite_reads;
-use super::read::{FailurePolicy, take_received};
-use super::{ClientError, ClientState};
+use super::read::take_received;
+use super::state::ClientState;
 use crate::transfer::{LossReport, PriorWait};
 
 type ReadResults = Vec<Result<Bytes, ClientError>>;

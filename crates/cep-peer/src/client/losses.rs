@@ -3,7 +3,6 @@
 //! A remembered loss fails a read only together with new evidence: the read's own direct pulls have
 //! failed, the leader names the same holders, and none of the failing ones answers a ping.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use cep_core::monitor::{HolderMonitor, SUSPICION_TIMEOUT, UnavailableReason};
@@ -12,13 +11,14 @@ use cep_core::worker::UnavailableExtent;
 use cep_layout::VersionName;
 use futures_util::future::join_all;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::ClientError;
 use super::locations::LocatedSegment;
+use super::loss_table::Loss;
 use super::packed::LocatedRead;
-use super::{ClientError, ClientState};
+use super::state::ClientState;
 use crate::UnavailableRanges;
 
 /// The limit of the remembered reads.
@@ -77,19 +77,6 @@ impl PendingRead {
 fn get_loss_time(monitor: &HolderMonitor, now: Duration, source: &Source) -> Option<Duration> {
     monitor.get_loss_time(now, source.holder?)
 }
-
-/// A read that has failed with a confirmed loss of `ranges`.
-struct Loss {
-    read: LocatedRead,
-    ranges: UnavailableRanges,
-    /// Its holders whose leases had expired. The others have said that they lack the bytes.
-    lost_holders: Vec<Source>,
-    /// On the pool's clock. Reads that the loss fails do not advance it.
-    confirmed_at: Duration,
-}
-
-#[derive(Default)]
-pub(super) struct Losses(Mutex<VecDeque<Loss>>);
 
 impl ClientState {
     /// Remembers that the loss of `ranges` of `pending` was confirmed at `confirmed_at`.

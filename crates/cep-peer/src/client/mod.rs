@@ -6,16 +6,20 @@
 mod buffers;
 mod direct;
 mod error;
+mod failure_policy;
 mod fallback;
 mod locations;
+mod loss_table;
 mod losses;
 mod packed;
 mod partial;
 mod read;
 mod scheduled;
 mod split;
+mod state;
 mod statistics;
 mod stream;
+mod transfer_guard;
 
 use std::sync::Arc;
 
@@ -36,11 +40,13 @@ use crate::{Destination, GetRequest, PublishOptions, PublishSummary, Query, Summ
 use buffers::BufferCache;
 pub use direct::create_direct_fetch;
 pub use error::ClientError;
+use failure_policy::FailurePolicy;
+pub use failure_policy::IndexedResult;
 use locations::Locations;
-use losses::Losses;
-use read::FailurePolicy;
-pub use read::{ByteSelection, IndexedResult, Read};
+use loss_table::Losses;
+pub use read::{ByteSelection, Read};
 use scheduled::ScheduledReader;
+use state::ClientState;
 pub use statistics::ReadStatistics;
 use statistics::SharedStatistics;
 pub use stream::ByteStream;
@@ -68,23 +74,6 @@ pub use stream::ByteStream;
 /// ```
 #[derive(Clone)]
 pub struct Client(Arc<ClientState>);
-
-struct ClientState {
-    config: Config,
-    peer: PeerOptions,
-    /// The share that pays for the direct reads.
-    share: Share,
-    scheduler: SchedulerClient,
-    locations: Locations,
-    losses: Losses,
-    pool: Pool,
-    agent_reads: Option<AgentReads>,
-    buffers: BufferCache,
-    /// Limits the direct reads. Each scheduled request has a limiter of its own.
-    download_limiter: RateLimiter,
-    scheduled: ScheduledReader,
-    statistics: SharedStatistics,
-}
 
 impl Client {
     /// Starts to connect to the cluster of `config`. Must be called within a tokio runtime.
@@ -337,7 +326,7 @@ impl Client {
         if transfer.take_reader().is_some() {
             return Err(Error::invalid("a stream needs a consumer; call `Client::stream`").into());
         }
-        stream::follow_transfer(&mut transfer, &self.0.statistics).await;
+        transfer_guard::follow_transfer(&mut transfer, &self.0.statistics).await;
         let summary = transfer.shutdown().await;
         ClientError::check_summary(&summary)?;
         Ok(summary)

@@ -6,14 +6,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cep_layout::{Extent, LayoutError, Pattern, VersionName};
-use cep_session::{Error, ErrorKind, catalog};
+use cep_session::{Error, catalog};
 use tokio::sync::mpsc;
 
 use super::direct::DirectFetch;
+use super::failure_policy::{FailurePolicy, IndexedResult, describe_cancellation};
 use super::locations::Location;
 use super::losses::PendingRead;
 use super::packed::{LocatedRead, extract_bytes, find_file_index, unite_reads};
-use super::{ClientError, ClientState, direct};
+use super::state::ClientState;
+use super::{ClientError, direct};
 use crate::transfer::PriorWait;
 
 /// The limit of the time of a lookup that counts toward the deadlines of the scheduled request. It
@@ -24,9 +26,6 @@ static MAX_BATCH_BYTES: LazyLock<u64> = LazyLock::new(|| {
     let system = rustix::system::sysinfo();
     system.totalram.saturating_mul(system.mem_unit.into())
 });
-
-/// The result of one read of a batch, and the index of that read.
-pub type IndexedResult = (usize, Result<Bytes, ClientError>);
 
 /// Some bytes of one file.
 #[derive(Clone, Debug)]
@@ -99,31 +98,6 @@ fn clip_offset(offset: i64, length: u64) -> u64 {
     u64::try_from(offset).map_or(length.saturating_add_signed(offset), |offset| {
         offset.min(length)
     })
-}
-
-/// What a batch does when one of its reads has failed.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FailurePolicy {
-    Continue,
-    /// The undecided reads fail with the same error.
-    Abort,
-    /// Like `Abort`, but a batch whose direct pulls have failed ends without any result.
-    AbortWithoutFallback,
-    /// Like `Continue`, but the other reads are cancelled once the first has its result.
-    AwaitFirst,
-}
-
-impl FailurePolicy {
-    /// Returns the first error among `results` if it ends the batch.
-    pub fn check_results(self, results: &[Result<Bytes, ClientError>]) -> Result<(), ClientError> {
-        match self {
-            Self::Continue | Self::AwaitFirst => Ok(()),
-            Self::Abort | Self::AbortWithoutFallback => results
-                .iter()
-                .find_map(|result| result.as_ref().err())
-                .map_or(Ok(()), |error| Err(error.clone())),
-        }
-    }
 }
 
 impl ClientState {
@@ -243,15 +217,6 @@ impl ClientState {
     pub(super) fn reserve_download(&self, byte_count: u64) -> Duration {
         (self.download_limiter).reserve(tokio::time::Instant::now(), byte_count)
     }
-}
-
-/// Returns the error of a read that [`FailurePolicy::AwaitFirst`] has cancelled.
-pub(super) fn describe_cancellation() -> ClientError {
-    Error::new(
-        ErrorKind::Cancelled,
-        "the first read of its batch has ended",
-    )
-    .into()
 }
 
 /// Moves the reads that `fetch` has completed from `pending` to `results`, and returns their bytes.

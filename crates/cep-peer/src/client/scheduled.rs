@@ -17,12 +17,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::ClientError;
 use super::direct::MAX_DIRECT_BYTES;
+use super::failure_policy::{FailurePolicy, IndexedResult, describe_cancellation};
 use super::packed::{FileSelection, LocatedRead, extract_bytes, find_file_index, unite_reads};
 use super::partial::{ArrivalClock, PartialDelivery};
-use super::read::{FailurePolicy, IndexedResult, describe_cancellation};
 use super::split::StreamSplitter;
 use super::statistics::SharedStatistics;
-use super::stream::TransferGuard;
+use super::transfer_guard::TransferGuard;
 use crate::pool::Pool;
 use crate::transfer::PriorWait;
 use crate::{

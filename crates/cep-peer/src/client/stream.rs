@@ -1,6 +1,5 @@
 //! Ordered streams of verified bytes.
 
-use std::ops::{Deref, DerefMut};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -9,10 +8,9 @@ use bytes::Bytes;
 use cep_session::{Error, ErrorKind};
 use futures_util::stream::{self, BoxStream, Fuse};
 use futures_util::{Stream, StreamExt};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
-use super::statistics::SharedStatistics;
+use super::transfer_guard::{TransferGuard, follow_transfer};
 use super::{Client, ClientError};
 use crate::transfer::PriorWait;
 use crate::{
@@ -176,48 +174,9 @@ impl Client {
     }
 }
 
-/// Cancels its transfer when it is dropped. The request of an aborted one would stay active.
-pub(super) struct TransferGuard {
-    transfer: Option<Transfer>,
-    runtime: Handle,
-}
-
-impl TransferGuard {
-    pub fn new(transfer: Transfer) -> Self {
-        let (transfer, runtime) = (Some(transfer), Handle::current());
-        Self { transfer, runtime }
-    }
-
-    pub fn into_inner(mut self) -> Transfer {
-        self.transfer.take().expect("a guard has its transfer")
-    }
-}
-
-impl Deref for TransferGuard {
-    type Target = Transfer;
-
-    fn deref(&self) -> &Transfer {
-        self.transfer.as_ref().expect("a guard has its transfer")
-    }
-}
-
-impl DerefMut for TransferGuard {
-    fn deref_mut(&mut self) -> &mut Transfer {
-        self.transfer.as_mut().expect("a guard has its transfer")
-    }
-}
-
-impl Drop for TransferGuard {
-    fn drop(&mut self) {
-        if let Some(transfer) = self.transfer.take() {
-            self.runtime.spawn(transfer.cancel());
-        }
-    }
-}
-
 struct Consumer {
     reader: StreamReader,
-    summary: oneshot::Receiver<Summary>,
+    pub(super) summary: oneshot::Receiver<Summary>,
     poll_checks: mpsc::Receiver<()>,
     /// Stops the transfer when dropped.
     _guard: oneshot::Sender<()>,
@@ -238,24 +197,5 @@ impl Consumer {
         let summary = self.summary.await;
         let summary = summary.map_err(|_| Error::other("the task of the stream was aborted"))?;
         ClientError::check_summary(&summary).map(|()| None)
-    }
-}
-
-/// Logs the warnings of `transfer`, counts it in `statistics`, and returns its last summary.
-pub(super) async fn follow_transfer(
-    transfer: &mut Transfer,
-    statistics: &SharedStatistics,
-) -> Summary {
-    statistics.lock().scheduled_request_count += 1;
-    let mut summary = Summary::default();
-    loop {
-        let event = transfer.next_event().await;
-        let is_finished = matches!(event, TransferEvent::Finished(_));
-        let current = event.log_warning(&summary);
-        statistics.lock().record_traffic(&summary, &current);
-        summary = current;
-        if is_finished {
-            return summary;
-        }
     }
 }

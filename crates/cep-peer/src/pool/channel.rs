@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::driver::Driver;
-use super::request::{Event, Handler, Lane, Request, Route};
+use super::request::{Event, Handler, Request, Route, TrafficClass};
 
 /// Sends requests along one route. Dropping it cancels those that are unanswered.
 ///
@@ -26,7 +26,7 @@ pub struct Channel {
 impl Channel {
     /// The channel must be the only lasting owner of `handler`.
     pub(super) fn new(driver: Arc<Driver>, route: Route, handler: Arc<dyn Handler>) -> Self {
-        if route.lane == Lane::Bulk {
+        if route.class == TrafficClass::Bulk {
             driver.update(|state, _| state.add_reader(&route));
         }
         Self {
@@ -82,7 +82,7 @@ impl Drop for Channel {
     fn drop(&mut self) {
         let has_requests = self.has_requests();
         self.handler = None;
-        if has_requests || self.route.lane == Lane::Bulk {
+        if has_requests || self.route.class == TrafficClass::Bulk {
             self.driver.update(|state, now| {
                 state.remove_reader(now, &self.route, has_requests, self.closes_connections);
             });

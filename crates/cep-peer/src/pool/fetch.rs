@@ -14,11 +14,11 @@ use tokio::time::timeout;
 
 use super::channel::Exchange;
 use super::driver::Driver;
-use super::request::{Event, Lane, Request, Response, Route};
+use super::request::{Event, Request, Response, Route, TrafficClass};
 
 /// Why a fetch has no response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Refusal {
+pub enum FetchRefusal {
     /// The remaining sources are busy.
     Busy,
     /// The remaining sources are silent. Their pulls stay, and the fetch may be continued.
@@ -38,7 +38,7 @@ pub struct FetchCounts {
 /// One pull of a reader without a planner. Dropping it cancels the attempts that are running.
 pub struct Fetch {
     driver: Arc<Driver>,
-    lane: Lane,
+    class: TrafficClass,
     pull: Pull,
     choice: SourceChoice,
     attempts: Vec<Exchange>,
@@ -55,10 +55,15 @@ pub fn list_sources(holders: &[NodeId], contacts: &BTreeMap<NodeId, NodeContact>
 }
 
 impl Fetch {
-    pub(super) fn new(driver: Arc<Driver>, lane: Lane, pull: Pull, choice: SourceChoice) -> Self {
+    pub(super) fn new(
+        driver: Arc<Driver>,
+        class: TrafficClass,
+        pull: Pull,
+        choice: SourceChoice,
+    ) -> Self {
         Self {
             driver,
-            lane,
+            class,
             pull,
             choice,
             attempts: Vec::new(),
@@ -76,7 +81,7 @@ impl Fetch {
     }
 
     /// Returns the next response of any source. Each source gives at most one. Cancel-safe.
-    pub async fn next_response(&mut self) -> Result<(Source, Response), Refusal> {
+    pub async fn next_response(&mut self) -> Result<(Source, Response), FetchRefusal> {
         loop {
             let step = self.driver.update(|state, now| {
                 (self.choice).poll_step(now, &mut state.meters, &state.monitor)
@@ -91,9 +96,9 @@ impl Fetch {
                         return Ok(response);
                     }
                 }
-                Step::Silent => return Err(Refusal::Silent),
-                Step::Busy => return Err(Refusal::Busy),
-                Step::Exhausted => return Err(Refusal::Exhausted),
+                Step::Silent => return Err(FetchRefusal::Silent),
+                Step::Busy => return Err(FetchRefusal::Busy),
+                Step::Exhausted => return Err(FetchRefusal::Exhausted),
             }
         }
     }
@@ -146,7 +151,7 @@ impl Fetch {
         };
         let route = Route {
             source,
-            lane: self.lane,
+            class: self.class,
             runtime: self.driver.runtime.clone(),
         };
         let request = Request::Pull(pull);

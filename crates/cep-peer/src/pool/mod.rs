@@ -39,9 +39,9 @@ use tokio::task::JoinSet;
 
 pub use channel::Channel;
 use driver::Driver;
-pub use fetch::{Fetch, FetchCounts, Refusal, list_sources};
+pub use fetch::{Fetch, FetchCounts, FetchRefusal, list_sources};
 pub use replicas::Replicas;
-pub use request::{Event, Handler, Lane, Request, Response, Route};
+pub use request::{Event, Handler, Request, Response, Route, TrafficClass};
 
 /// The limit of the connections, unless readers wait on more. They get at most a quarter of the descriptors.
 const MAX_CONNECTION_COUNT: u64 = 256;
@@ -144,12 +144,12 @@ impl Pool {
     /// Returns a fetch of `pull` from `sources`, which are in order of preference.
     pub fn create_fetch(
         &self,
-        lane: Lane,
+        class: TrafficClass,
         pull: Pull,
         sources: impl IntoIterator<Item = Source>,
     ) -> Fetch {
         let choice = SourceChoice::new(sources, pull.is_optional);
-        Fetch::new(self.0.driver.clone(), lane, pull, choice)
+        Fetch::new(self.0.driver.clone(), class, pull, choice)
     }
 
     /// Records that some leaves from `source` have passed their proof.

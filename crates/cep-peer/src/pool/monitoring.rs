@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::channel::Exchange;
 use super::checks::report_failed_proof;
 use super::driver::Driver;
-use super::request::{Event, Lane, Request, Route};
+use super::request::{Event, Request, Route, TrafficClass};
 use super::state::{IDLE_TIMEOUT, is_local_error, is_path_error};
 
 /// The limit of the unanswered requests, each of which may need a descriptor. Only hundreds of silent
@@ -188,7 +188,7 @@ fn ask_holder(
     let holder = Some(node);
     let route = Route {
         source: Source { address, holder },
-        lane: Lane::Monitor,
+        class: TrafficClass::Monitor,
         runtime: driver.runtime.clone(),
     };
     Exchange::start(driver, route, request)

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 
 /// The kind of connection that a request needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum TrafficClass {
     /// For readers that wait for each response, and so must not queue behind bulk data. Their pulls
     /// are merged, and have one window.
     Direct,
@@ -26,7 +26,7 @@ pub enum Lane {
 #[derive(Clone)]
 pub struct Route {
     pub source: Source,
-    pub lane: Lane,
+    pub class: TrafficClass,
     /// The runtime that receives the responses.
     pub runtime: Handle,
 }

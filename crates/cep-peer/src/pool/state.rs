@@ -13,7 +13,7 @@ use rustix::io::Errno;
 
 use super::connection::{Connection, Finding, Phase};
 use super::pipeline::{Outbox, Pipeline, ProtocolError, Recipient};
-use super::request::{Event, Lane, Request, Route};
+use super::request::{Event, Request, Route, TrafficClass};
 
 /// A connection is closed once no reader has used it for this long.
 pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -86,7 +86,8 @@ impl SourceEntry {
         // A reader that is waiting opens no further connection, so failure adds no load.
         let awaited = || {
             let mut stalled = eligible.filter(|(_, connection)| connection.is_stalled(now));
-            stalled.rfind(|(_, it)| route.lane != Lane::Monitor && it.pipeline.has_reader())
+            stalled
+                .rfind(|(_, it)| route.class != TrafficClass::Monitor && it.pipeline.has_reader())
         };
         least_loaded.or_else(awaited).map(|(index, _)| index)
     }
@@ -95,7 +96,7 @@ impl SourceEntry {
     /// further thread decrypt, or put more bytes into a long path. See `journal/data-executor.md`.
     fn needs_parallel_connection(&self, now: Duration, route: &Route, index: usize) -> bool {
         let connection = &self.connections[index];
-        if route.lane != Lane::Bulk || connection.is_stalled(now) {
+        if route.class != TrafficClass::Bulk || connection.is_stalled(now) {
             return false;
         }
         let count_threads = || count_connection_threads(&route.runtime);
@@ -122,12 +123,12 @@ impl SourceEntry {
 
 impl Route {
     fn can_use(&self, connection: &Connection) -> bool {
-        match self.lane {
-            Lane::Direct => connection.pipeline.is_direct(),
-            Lane::Bulk => {
+        match self.class {
+            TrafficClass::Direct => connection.pipeline.is_direct(),
+            TrafficClass::Bulk => {
                 !connection.pipeline.is_direct() && connection.runtime.id() == self.runtime.id()
             }
-            Lane::Monitor => true,
+            TrafficClass::Monitor => true,
         }
     }
 }
@@ -163,7 +164,7 @@ impl PoolState {
     }
 
     pub fn add_reader(&mut self, route: &Route) {
-        if route.lane == Lane::Bulk {
+        if route.class == TrafficClass::Bulk {
             let entry = self.sources.entry(route.source).or_default();
             entry.bulk_reader_count += 1;
         }
@@ -181,7 +182,7 @@ impl PoolState {
         let Some(entry) = self.sources.get_mut(&route.source) else {
             return;
         };
-        entry.bulk_reader_count -= usize::from(route.lane == Lane::Bulk);
+        entry.bulk_reader_count -= usize::from(route.class == TrafficClass::Bulk);
         for connection in entry.connections.iter_mut().filter(|_| has_requests) {
             connection.has_abandoned_requests = true;
             connection.wakeup.notify_one();
@@ -424,7 +425,11 @@ impl PoolState {
     /// a slow source answers that first, and a path that has returned carries the new one.
     fn open_connection(&mut self, now: Duration, route: &Route) -> usize {
         self.close_unused(now, self.connection_limit.saturating_sub(1));
-        let (source, id, is_direct) = (route.source, self.last_id + 1, route.lane == Lane::Direct);
+        let (source, id, is_direct) = (
+            route.source,
+            self.last_id + 1,
+            route.class == TrafficClass::Direct,
+        );
         let mut connection = Connection::new(
             now,
             id,
@@ -465,9 +470,9 @@ impl PoolState {
     fn repeat_requests(&mut self, now: Duration, source: Source, connection: Connection) {
         let route = Route {
             source,
-            lane: match connection.pipeline.is_direct() {
-                true => Lane::Direct,
-                false => Lane::Bulk,
+            class: match connection.pipeline.is_direct() {
+                true => TrafficClass::Direct,
+                false => TrafficClass::Bulk,
             },
             runtime: connection.runtime,
         };

@@ -91,11 +91,11 @@ impl Fixture {
         }
     }
 
-    fn create_reader(&self, lane: Lane) -> Reader {
+    fn create_reader(&self, class: TrafficClass) -> Reader {
         let (address, holder) = (self.listener.local_addr().unwrap(), Some(NODE));
         let route = Route {
             source: Source { address, holder },
-            lane,
+            class,
             runtime: Handle::current(),
         };
         let (sender, events) = mpsc::unbounded_channel();
@@ -158,7 +158,8 @@ async fn serve_pull(connection: &mut Connection) {
 #[tokio::test]
 async fn readers_share_a_connection_and_one_that_leaves_cancels_only_its_own_pull() {
     let fixture = Fixture::new().await;
-    let [first, mut second, mut third] = [(); 3].map(|()| fixture.create_reader(Lane::Bulk));
+    let [first, mut second, mut third] =
+        [(); 3].map(|()| fixture.create_reader(TrafficClass::Bulk));
     (1..)
         .zip([&first, &second, &third])
         .for_each(|(segment, reader)| reader.send_pull(segment));
@@ -189,10 +190,10 @@ async fn readers_share_a_connection_and_one_that_leaves_cancels_only_its_own_pul
 #[tokio::test]
 async fn direct_pulls_are_merged_and_do_not_wait_behind_bulk_pulls() {
     let fixture = Fixture::new().await;
-    let bulk = fixture.create_reader(Lane::Bulk);
+    let bulk = fixture.create_reader(TrafficClass::Bulk);
     bulk.send_pull(9);
     let _unanswered = fixture.accept().await;
-    let mut readers = [(); 2].map(|()| fixture.create_reader(Lane::Direct));
+    let mut readers = [(); 2].map(|()| fixture.create_reader(TrafficClass::Direct));
     (1..)
         .zip(&readers)
         .for_each(|(segment, reader)| reader.send_pull(segment));
@@ -207,7 +208,7 @@ async fn direct_pulls_are_merged_and_do_not_wait_behind_bulk_pulls() {
 #[tokio::test]
 async fn unanswered_pulls_of_other_readers_do_not_hold_up_a_pull() {
     let fixture = Fixture::new().await;
-    let [waiting, mut other] = [(); 2].map(|()| fixture.create_reader(Lane::Bulk));
+    let [waiting, mut other] = [(); 2].map(|()| fixture.create_reader(TrafficClass::Bulk));
     (0..MAX_PENDING_PULL_COUNT / 2).for_each(|_| waiting.send_pull(1));
     let _full = fixture.accept().await;
 
@@ -221,7 +222,7 @@ async fn unanswered_pulls_of_other_readers_do_not_hold_up_a_pull() {
 async fn busy_readers_spread_over_one_connection_per_thread() {
     let fixture = Fixture::new().await;
     let (readers, mut connections) = (
-        [(); 3].map(|()| fixture.create_reader(Lane::Bulk)),
+        [(); 3].map(|()| fixture.create_reader(TrafficClass::Bulk)),
         Vec::new(),
     );
     for (segment, reader) in (0..).zip(&readers) {
@@ -237,7 +238,7 @@ async fn busy_readers_spread_over_one_connection_per_thread() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
 async fn one_fast_reader_gets_one_connection_per_thread() {
     let fixture = Fixture::new().await;
-    let (reader, mut connections) = (fixture.create_reader(Lane::Bulk), Vec::new());
+    let (reader, mut connections) = (fixture.create_reader(TrafficClass::Bulk), Vec::new());
     for segment in 0..4 {
         reader.send_large_pull(segment, MAX_PULL_LEAF_COUNT);
         if segment < 3 {
@@ -251,7 +252,7 @@ async fn one_fast_reader_gets_one_connection_per_thread() {
 #[tokio::test]
 async fn pull_is_repeated_once_if_its_idle_connection_was_closed() {
     let fixture = Fixture::new().await;
-    let mut reader = fixture.create_reader(Lane::Direct);
+    let mut reader = fixture.create_reader(TrafficClass::Direct);
     reader.send_pull(1);
     let mut connection = fixture.accept().await;
     serve_pull(&mut connection).await;
@@ -273,7 +274,7 @@ async fn pull_is_repeated_once_if_its_idle_connection_was_closed() {
 #[tokio::test]
 async fn eviction_fails_the_pulls_of_its_connection() {
     let fixture = Fixture::new().await;
-    let mut reader = fixture.create_reader(Lane::Bulk);
+    let mut reader = fixture.create_reader(TrafficClass::Bulk);
     reader.send_pull(1);
     let mut connection = fixture.accept().await;
     read_pull(&mut connection).await;
@@ -311,7 +312,7 @@ async fn late_reply_of_a_slow_process_is_no_delay_of_the_path() {
 #[tokio::test]
 async fn stalled_connection_stays_until_another_one_delivers() {
     let fixture = Fixture::new().await;
-    let mut reader = fixture.create_reader(Lane::Bulk);
+    let mut reader = fixture.create_reader(TrafficClass::Bulk);
     reader.send_pull(1);
     let mut stalled = fixture.accept().await;
     read_pull(&mut stalled).await;
@@ -320,7 +321,7 @@ async fn stalled_connection_stays_until_another_one_delivers() {
     reader.send_pull(2);
     assert_eq!(read_pull(&mut stalled).await.blocks[0].segment, 2);
 
-    let mut tester = fixture.create_reader(Lane::Monitor);
+    let mut tester = fixture.create_reader(TrafficClass::Monitor);
     tester.send_pull(3);
     let mut connection = fixture.accept().await;
     serve_pull(&mut connection).await;
@@ -352,7 +353,7 @@ async fn answer_that_does_not_fit_its_pull_fails_the_connection() {
     };
     for index in 0..create_answers(0).len() {
         let fixture = Fixture::new().await;
-        let mut reader = fixture.create_reader(Lane::Bulk);
+        let mut reader = fixture.create_reader(TrafficClass::Bulk);
         reader.send_pull(1);
         let mut connection = fixture.accept().await;
         let answers = create_answers(read_pull(&mut connection).await.id);
@@ -369,7 +370,7 @@ async fn pool_is_shared_by_one_credential_and_closes_with_its_last_handle() {
     let other = (fixture.authority.issue(Role::Node, "b", DEFAULT_VALIDITY)).unwrap();
     assert!(Arc::ptr_eq(&get_pool(&fixture.config).0, &fixture.pool.0));
     assert!(!Arc::ptr_eq(&get_pool(&other).0, &fixture.pool.0));
-    let reader = fixture.create_reader(Lane::Direct);
+    let reader = fixture.create_reader(TrafficClass::Direct);
     reader.send_pull(1);
     let mut connection = fixture.accept().await;
     read_pull(&mut connection).await;

@@ -49,7 +49,7 @@ impl Receiver {
                     WriteError::Io(error) => error.into(),
                     WriteError::Proof(error) => Error::failed("store a block of the agent", error),
                 };
-                self.emit(ReceiverEvent::Failed(error));
+                self.emit_event(ReceiverEvent::Failed(error));
                 self.stop();
                 return false;
             }

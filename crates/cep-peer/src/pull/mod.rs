@@ -4,6 +4,7 @@
 //! response leads to the next pull without a detour through another task.
 
 mod agent;
+mod source_handle;
 mod sources;
 mod storing;
 
@@ -30,7 +31,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::task::TaskTracker;
 
 use crate::pool::Pool;
-use sources::SourceHandle;
+use source_handle::SourceHandle;
 
 /// What the owner of a [`Receiver`] must handle.
 pub enum ReceiverEvent {
@@ -228,9 +229,9 @@ impl Receiver {
                         .into_iter()
                         .for_each(SourceHandle::disconnect);
                 }
-                Action::Report(report) => self.emit(ReceiverEvent::Report(report)),
-                Action::RefreshHolders => self.emit(ReceiverEvent::RefreshHolders),
-                Action::AnnounceUnavailable => self.emit(ReceiverEvent::AnnounceUnavailable),
+                Action::Report(report) => self.emit_event(ReceiverEvent::Report(report)),
+                Action::RefreshHolders => self.emit_event(ReceiverEvent::RefreshHolders),
+                Action::AnnounceUnavailable => self.emit_event(ReceiverEvent::AnnounceUnavailable),
             }
         }
         let (timeout, has_completion) = (
@@ -239,7 +240,7 @@ impl Receiver {
         );
         if timeout < state.timeout || has_completion != state.has_completion {
             (state.timeout, state.has_completion) = (timeout, has_completion);
-            self.emit(ReceiverEvent::Wake);
+            self.emit_event(ReceiverEvent::Wake);
         }
         let has_changed = state.worker.get_relay_revision() != revision;
         drop(state);
@@ -248,7 +249,7 @@ impl Receiver {
         }
     }
 
-    fn emit(&self, event: ReceiverEvent) {
+    fn emit_event(&self, event: ReceiverEvent) {
         // The owner drops its end only after `stop`.
         let _ = self.events.send(event);
     }

@@ -10,38 +10,13 @@ use cep_messages::pull::{BlockRequest, Pull};
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
+use super::source_handle::SourceHandle;
 use super::{Receiver, ReceiverState};
-use crate::pool::{Channel, Event, Handler, Lane, Request, Response, Route};
+use crate::pool::{Channel, Event, Handler, Request, Response, Route, TrafficClass};
 use crate::source::select_read_ahead;
 
 /// How long a receiver waits for a source's check of a corrupt block before it pulls again.
 const CHECK_WAIT: Duration = Duration::from_secs(1);
-
-/// The channels to one address: for a node's files, and for its cache and stages. They fail together.
-#[derive(Default)]
-pub(super) struct SourceHandle {
-    channels: Vec<Channel>,
-    /// The responses that are being stored. Once it is closed, the events of the channels are ignored.
-    responses: TaskTracker,
-}
-
-impl SourceHandle {
-    pub fn cancel_pull(&self, id: u64) {
-        (self.channels.iter()).for_each(|channel| channel.cancel_pull(id));
-    }
-
-    /// Returns false if the source owes no answer.
-    pub fn send_probe(&self) -> bool {
-        let mut channels = self.channels.iter();
-        let waiting = channels.find(|channel| channel.has_requests());
-        waiting.inspect(|channel| channel.send_probe()).is_some()
-    }
-
-    pub fn disconnect(self) {
-        self.responses.close();
-        self.channels.into_iter().for_each(Channel::disconnect);
-    }
-}
 
 impl Receiver {
     pub(super) fn send_pull(self: &Arc<Self>, state: &mut ReceiverState, planned: PlannedPull) {
@@ -62,7 +37,7 @@ impl Receiver {
         let index = index.unwrap_or_else(|| {
             let route = Route {
                 source,
-                lane: Lane::Bulk,
+                class: TrafficClass::Bulk,
                 runtime: self.runtime.clone(),
             };
             let handler = SourceHandler {
@@ -105,7 +80,7 @@ impl Receiver {
 struct SourceHandler {
     receiver: Arc<Receiver>,
     source: Source,
-    responses: TaskTracker,
+    pub(super) responses: TaskTracker,
 }
 
 impl Handler for SourceHandler {

@@ -77,7 +77,7 @@ impl Receiver {
             Some(WriteError::Proof(error)) => {
                 let segment = blocks[written.block_count].request.segment;
                 tracing::warn!("a block of segment {segment} failed verification: {error}");
-                self.emit(ReceiverEvent::ChecksumFailure);
+                self.emit_event(ReceiverEvent::ChecksumFailure);
                 // The pull fails as a whole, but its earlier blocks must not be pulled again.
                 self.update(|worker, _| {
                     for block in &blocks[..written.block_count] {
@@ -87,7 +87,7 @@ impl Receiver {
                 return Some(response.blocks.swap_remove(written.block_count).request);
             }
             Some(WriteError::Io(error)) => {
-                self.emit(ReceiverEvent::Failed(error.into()));
+                self.emit_event(ReceiverEvent::Failed(error.into()));
                 self.stop();
                 return None;
             }

@@ -9,7 +9,7 @@ use cep_session::catalog::call_catalog;
 use cep_session::{Error, SchedulerClient, catalog};
 use serde::Serialize;
 
-use super::list_batches;
+use super::listing::list_batches;
 
 /// A file of which a node holds some segments.
 #[derive(Clone, Debug, Serialize)]

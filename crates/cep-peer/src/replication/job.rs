@@ -17,7 +17,7 @@ use cep_core::replication::{BatchCopies, NodeEntries};
 use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
 use cep_messages::catalog::CatalogReply;
 use cep_messages::replication::{
-    CopyAction, CopyReport, CopyTask, DrainId, NodeEntry, ReplicationCall, RunId, get_key_segments,
+    CopyAction, CopyReport, CopyTask, NodeEntry, ReplicationCall, RunId, get_key_segments,
 };
 use cep_session::{Error, ErrorKind, SchedulerClient, describe_wrong_reply};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -27,88 +27,19 @@ use rand::seq::SliceRandom;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::goal::{Batch, Goal};
 use super::leases::apply_renewals;
+use super::listing::{list_batches, list_nodes};
+use super::progress::report_progress;
 use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
-use super::{Outcome, Progress, list_batches, list_nodes, report_progress};
+use super::{Outcome, Progress};
 
 /// The batches in progress. Each has one call, and a connection executes at most 64.
 const CONCURRENT_BATCH_COUNT: usize = 48;
 /// The tasks of one job on one node. They continue there if the job is interrupted.
 const TASKS_PER_NODE: usize = 2;
 const NODE_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Copy)]
-pub(super) enum Goal {
-    Drain { node: NodeId, drain: DrainId },
-    Replicate { copy_count: usize },
-    Scrub,
-}
-
-impl Goal {
-    fn get_drained_node(self) -> Option<NodeId> {
-        match self {
-            Self::Drain { node, .. } => Some(node),
-            _ => None,
-        }
-    }
-
-    /// Returns the group keys of `copies` that need another copy.
-    pub(super) fn find_underreplicated(
-        self,
-        copies: &BatchCopies,
-        nodes: &NodeEntries,
-    ) -> RangeSet {
-        match self {
-            Self::Drain { .. } => copies.find_underreplicated(nodes, 1),
-            Self::Replicate { copy_count } => copies.find_underreplicated(nodes, copy_count),
-            Self::Scrub => RangeSet::new(),
-        }
-    }
-
-    /// Iterates over the holders whose check would serve this goal.
-    pub(super) fn iter_unchecked(
-        self,
-        copies: &BatchCopies,
-        nodes: &NodeEntries,
-    ) -> impl Iterator<Item = NodeId> {
-        let is_relevant = move |entry: &NodeEntry| match self {
-            // A node that was drained and stopped is not expected to return.
-            Self::Scrub => entry.is_alive() || entry.drain.is_none(),
-            _ => entry.is_eligible(),
-        };
-        let unchecked = copies.iter_unchecked(nodes);
-        unchecked.filter_map(move |(node, entry)| is_relevant(entry).then_some(node))
-    }
-
-    /// Returns the group keys of which the last pass has obtained no intact copy.
-    pub(super) fn find_unobtained(self, batch: &Batch, nodes: &NodeEntries) -> RangeSet {
-        match self {
-            Self::Scrub => batch.copies.find_unverified(),
-            _ => (batch.unavailable_keys).intersect(&batch.copies.find_underreplicated(nodes, 1)),
-        }
-    }
-
-    fn is_reached(self, copies: &BatchCopies, nodes: &NodeEntries) -> bool {
-        match self {
-            Self::Scrub => self.iter_unchecked(copies, nodes).next().is_none(),
-            _ => self.find_underreplicated(copies, nodes).is_empty(),
-        }
-    }
-
-    /// Returns whether `error` only says that a version was removed during a drain.
-    fn ignores_error(self, error: &Error) -> bool {
-        matches!(self, Self::Drain { .. }) && error.kind() == ErrorKind::NotFound
-    }
-}
-
-/// A batch, and why its last pass has left it incomplete.
-pub(super) struct Batch<'a> {
-    pub version: &'a VersionInfo,
-    pub copies: BatchCopies,
-    /// The group keys that a target has obtained from no source.
-    pub unavailable_keys: RangeSet,
-}
 
 /// The job's use of one node.
 struct NodeUsage {
@@ -134,7 +65,7 @@ pub(super) struct Job<'a> {
     command: String,
     run: RunId,
     progress: &'a Mutex<Progress>,
-    nodes: Mutex<Arc<NodeEntries>>,
+    pub(super) nodes: Mutex<Arc<NodeEntries>>,
     usage: Mutex<BTreeMap<NodeId, NodeUsage>>,
 }
 

@@ -3,44 +3,34 @@
 //! This process coordinates: it lists batches of segments, and has nodes check and copy them through
 //! the leader. The bytes go from node to node.
 
+mod goal;
 mod holdings;
 mod job;
 mod leases;
+mod listing;
 mod outcome;
+mod progress;
 mod retries;
 mod unrecorded;
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 
-use cep_core::replication::NodeEntries;
 use cep_layout::{NodeId, RangeSet, VersionId, VersionName};
-use cep_messages::admin::{AdminCall, AdminReply, COPY_RUN_REPORT_INTERVAL, CopyRunStatus};
 use cep_messages::catalog::CatalogReply;
 use cep_messages::repair::{DatasetSettings, SettingsChange};
-use cep_messages::replication::{RangeSummary, ReplicationCall, RunId, SegmentBatch};
+use cep_messages::replication::ReplicationCall;
 use cep_session::catalog::call_catalog;
-use cep_session::{Error, ErrorKind, SchedulerClient, catalog, describe_wrong_reply};
+use cep_session::{Error, ErrorKind, SchedulerClient, catalog};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use serde::Serialize;
 
+use goal::Goal;
 pub use holdings::{HeldFile, list_held_files, list_holdings};
-use job::{Goal, Job};
+use job::Job;
+use listing::list_nodes;
+use outcome::describe_groups;
 pub use outcome::{Finding, NodeFindings, Outcome};
-
-/// The progress of a drain, a replication or a scrub.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Progress {
-    /// The bytes of the version, or of the draining node.
-    pub total_bytes: u64,
-    /// Those that need no more work. It decreases when a node with counted copies fails.
-    pub completed_bytes: u64,
-    /// An estimate of the others that running tasks have checked or downloaded.
-    pub in_flight_bytes: u64,
-    /// The size of the pinned copies that this run has added.
-    pub copied_bytes: u64,
-}
+pub use progress::Progress;
 
 /// Returns the ID of the only node whose name or ID is `text`.
 pub async fn find_node(client: &SchedulerClient, text: &str) -> Result<NodeId, Error> {
@@ -169,65 +159,4 @@ async fn resolve_as_operator(
         .get_catalog_id();
     describe_groups(client, version, RangeSet::new()).await?;
     Ok(version)
-}
-
-async fn describe_groups(
-    client: &SchedulerClient,
-    version: VersionId,
-    keys: RangeSet,
-) -> Result<RangeSummary, Error> {
-    let call = ReplicationCall::DescribeGroups { version, keys };
-    Ok(call_catalog!(client, call.into() => Ranges))
-}
-
-/// Sends `progress` to the leader periodically. Only the status needs it, so errors are ignored.
-async fn report_progress(
-    client: &SchedulerClient,
-    run: RunId,
-    command: &str,
-    progress: &Mutex<Progress>,
-) -> Infallible {
-    loop {
-        tokio::time::sleep(COPY_RUN_REPORT_INTERVAL).await;
-        let current = *progress.lock();
-        let status = CopyRunStatus {
-            command: command.to_owned(),
-            total_bytes: current.total_bytes,
-            verified_bytes: (current.completed_bytes + current.in_flight_bytes)
-                .min(current.total_bytes),
-            copied_bytes: current.copied_bytes,
-        };
-        let _ = client
-            .call_admin(AdminCall::ReportCopyRun(run, status))
-            .await;
-    }
-}
-
-async fn list_nodes(client: &SchedulerClient) -> Result<NodeEntries, Error> {
-    match client.call_admin(AdminCall::ListNodes).await? {
-        AdminReply::Nodes(nodes) => Ok(nodes),
-        _ => Err(describe_wrong_reply("listing")),
-    }
-}
-
-/// Returns the batches of the layer `version`, or only those of the version `used_by` and of `node`.
-async fn list_batches(
-    client: &SchedulerClient,
-    version: VersionId,
-    used_by: Option<VersionId>,
-    node: Option<NodeId>,
-) -> Result<Vec<SegmentBatch>, Error> {
-    let (mut batches, mut next) = (Vec::new(), Some(0));
-    while let Some(start) = next {
-        let call = ReplicationCall::ListBatches {
-            version,
-            used_by,
-            node,
-            start,
-        };
-        let page = call_catalog!(client, call.into() => Batches);
-        batches.extend(page.batches);
-        next = page.next;
-    }
-    Ok(batches)
 }

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cep_core::replication::NodeEntries;
-use cep_layout::{NodeId, RangeSet, VersionInfo, VersionName};
-use cep_messages::replication::RangeSummary;
+use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo, VersionName};
+use cep_messages::catalog::CatalogReply;
+use cep_messages::replication::{RangeSummary, ReplicationCall};
+use cep_session::catalog::call_catalog;
 use cep_session::{Error, ErrorKind, SchedulerClient};
 use itertools::Itertools;
 
-use super::describe_groups;
-use super::job::{Batch, Goal};
+use super::goal::{Batch, Goal};
 
 /// The most nodes that an error message names.
 const MAX_NAMED_NODE_COUNT: usize = 5;
@@ -236,4 +237,13 @@ fn describe_nodes<'a>(
         (None, entry) => (!entry.is_alive()).then(|| format!("\n  node {:?} is dead", entry.name)),
     });
     lines.take(MAX_NAMED_NODE_COUNT).collect()
+}
+
+pub(super) async fn describe_groups(
+    client: &SchedulerClient,
+    version: VersionId,
+    keys: RangeSet,
+) -> Result<RangeSummary, Error> {
+    let call = ReplicationCall::DescribeGroups { version, keys };
+    Ok(call_catalog!(client, call.into() => Ranges))
 }

@@ -10,7 +10,7 @@ use cep_session::{Error, ErrorKind, SchedulerClient};
 use itertools::Itertools;
 use tokio::time::sleep;
 
-use super::list_nodes;
+use super::listing::list_nodes;
 use super::retries::RetrySchedule;
 
 /// Has `node` record all of its copies. Returns why its drain must fail, if it may still store the

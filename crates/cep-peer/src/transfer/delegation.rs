@@ -22,7 +22,7 @@ use crate::agent::{Departure, Feed};
 /// How long a task pulls by itself before its first return. That doubles with each return.
 const MIN_INDEPENDENCE: Duration = SUSPICION_TIMEOUT.saturating_add(QUERY_INTERVAL);
 /// The interval at which it then looks for an agent.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const AGENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The number and the interval of the checks for a moment at which it stores no response.
 const MAX_IDLE_CHECK_COUNT: usize = 100;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -128,7 +128,7 @@ impl Delegation {
                     sleep(IDLE_CHECK_INTERVAL).await;
                 }
             }
-            sleep(PROBE_INTERVAL).await;
+            sleep(AGENT_PROBE_INTERVAL).await;
         }
     }
 

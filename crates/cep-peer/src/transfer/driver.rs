@@ -1,26 +1,28 @@
 //! The task of a transfer: makes received bytes durable, reports events, and finishes the output.
 
-use std::sync::Arc;
+mod finish;
+mod reports;
+
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cep_core::monitor::SUSPICION_TIMEOUT;
 use cep_core::worker::{Completion, ReportState, StallReason, Worker};
-use cep_layout::{RangeSet, RequestLayout};
+use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_session::{Error, ErrorKind, LEADER_TIMEOUT, SchedulerClient, Stopwatch};
-use cep_store::holder::ProgressClock;
-use cep_store::worker::{StoreError, WorkerStore};
-use futures_util::FutureExt;
+use cep_store::worker::{Cancellation, WorkerStore};
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
+use super::prior_wait::StartupWait;
 use super::stream::StreamSender;
 use super::waiting::{LeaderWait, StallAction, Waits};
 use super::{
-    Attachment, AttachmentEvent, Destination, GetRequest, Stall, StartupWait, StoreCell, Summary,
-    TransferEvent, UnavailableRanges, resume_panic, run_blocking, startup,
+    Attachment, AttachmentEvent, Destination, GetRequest, Stall, Summary, TransferEvent,
+    resume_panic, startup,
 };
 use crate::pool::Pool;
 use crate::pull::Receiver;
@@ -38,10 +40,16 @@ const MIN_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest interval between two announcements of unavailable ranges.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// How often one run fetches the bytes that its final check has found damaged.
-const MAX_REPAIR_COUNT: usize = 3;
 /// How long a task verifies before it reports, and the interval at which an update looks for its probes.
 const VERIFICATION_SLICE: Duration = Duration::from_millis(5);
+
+/// What a transfer shares with its task.
+#[derive(Clone, Default)]
+pub(super) struct StoreCell {
+    /// Empty until the store has been opened.
+    pub(super) store: Arc<OnceLock<Arc<WorkerStore>>>,
+    pub(super) cancellation: Cancellation,
+}
 
 /// The result of a step on a blocking thread.
 enum DiskResult {
@@ -57,9 +65,6 @@ enum DiskResult {
         next_delay: Option<Duration>,
     },
 }
-
-/// The results of the running disk tasks, and of the step that has followed them.
-type LastStepResult<T> = Result<(Vec<DiskResult>, T), Error>;
 
 /// How far the request is from being durable on the schedulers and here.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -206,7 +211,7 @@ impl Driver {
             self.save_incomplete().await;
         }
         self.stream_sender = None;
-        self.emit(TransferEvent::Finished);
+        self.emit_event(TransferEvent::Finished);
         let is_resumable = matches!(self.destination, Destination::Path { .. });
         if !is_resumable && matches!(stop_reason, Some(StopReason::Cancellation)) {
             // The leader may have committed the request already, which would then stay active.
@@ -238,7 +243,7 @@ impl Driver {
         }
         let commit = tokio::spawn(self.attachment.session.finish(outcome));
         if outcome == Outcome::Complete && !stop.is_terminated() {
-            self.relay(stop).await;
+            self.relay_until_stopped(stop).await;
         }
         let limit = match outcome {
             Outcome::Unavailable => ANNOUNCEMENT_INTERVAL,
@@ -361,7 +366,7 @@ impl Driver {
         if !std::mem::take(&mut self.has_unsaved_holders) || !self.store.is_on_disk() {
             if self.registration == RegistrationState::Committed {
                 self.registration = RegistrationState::Acknowledged;
-                self.emit(TransferEvent::Acknowledged);
+                self.emit_event(TransferEvent::Acknowledged);
                 // Bytes of direct pulls wait until now: a request that gets no acknowledgement fails.
                 if let Some(sender) = &self.stream_sender {
                     sender
@@ -422,7 +427,7 @@ impl Driver {
                 })
             });
         } else if self.is_acknowledged() {
-            self.emit(TransferEvent::Progress);
+            self.emit_event(TransferEvent::Progress);
         }
         self.announce_unavailable();
         self.check_stall()
@@ -464,7 +469,9 @@ impl Driver {
             duration,
         };
         match action {
-            StallAction::Announce => self.emit(|summary| TransferEvent::Stalled(summary, stall)),
+            StallAction::Announce => {
+                self.emit_event(|summary| TransferEvent::Stalled(summary, stall))
+            }
             StallAction::Fail => {
                 self.announce_last_report();
                 let advice = if self.is_stream() {
@@ -486,13 +493,6 @@ impl Driver {
         Ok(())
     }
 
-    fn get_report_state(&self) -> ReportState {
-        self.attachment.receiver.inspect(|worker| {
-            self.waits
-                .limit_report_state(worker.get_report_state(), worker.get_report_age())
-        })
-    }
-
     fn handle_disk_result(&mut self, result: DiskResult) -> Result<(), Error> {
         match result {
             DiskResult::RequestSaved => {
@@ -503,7 +503,7 @@ impl Driver {
                 self.is_syncing = false;
                 self.summary.durable_bytes = durable_bytes;
                 if self.is_acknowledged() {
-                    self.emit(TransferEvent::Progress);
+                    self.emit_event(TransferEvent::Progress);
                 }
             }
             DiskResult::Verified {
@@ -571,273 +571,5 @@ impl Driver {
                 next_delay,
             })
         });
-    }
-
-    /// Makes the leaves that the store has found damaged missing again. Returns if there were any.
-    fn requeue_lost_leaves(&self) -> bool {
-        let lost = self.store.take_lost_leaves();
-        for (segment, leaves) in &lost {
-            self.attachment.receiver.update(|worker, _| {
-                // The time of the check that has found them is no stall.
-                worker.handle_verified(*segment, &RangeSet::new(), 0);
-                worker.handle_lost(*segment, leaves);
-            });
-        }
-        !lost.is_empty()
-    }
-
-    /// Publishes the output. Returns false if some leaves must be pulled again first.
-    async fn finish_output(
-        &mut self,
-        stop: &mut oneshot::Receiver<StopReason>,
-    ) -> Result<bool, Error> {
-        if self.is_stream() {
-            self.summary.unavailable = UnavailableRanges::default();
-            return Ok(true);
-        }
-        // Hashing a large output takes minutes, in which the leader still needs reports.
-        let mut step = Box::pin(self.start_last_step(WorkerStore::finish));
-        let (mut deferred_events, mut failure) = (Vec::new(), None);
-        // A slow step must not hide the bytes that have arrived since the last progress event.
-        let mut progress_at = Some(Instant::now() + SYNC_INTERVAL);
-        let waited = loop {
-            tokio::select! {
-                biased;
-                waited = &mut step => break waited,
-                _ = &mut *stop, if !stop.is_terminated() => self.store.cancel_final_check(),
-                () = sleep_until(progress_at.unwrap_or_else(Instant::now)), if progress_at.is_some() => {
-                    progress_at = None;
-                    self.emit(TransferEvent::Progress);
-                }
-                event = self.attachment.next_event(), if failure.is_none() => match event {
-                    AttachmentEvent::Advanced => {}
-                    AttachmentEvent::Failed(error) => {
-                        failure = Some(error);
-                        self.store.cancel_final_check();
-                    }
-                    event => deferred_events.push(event),
-                },
-            }
-        };
-        match self.end_last_step(waited)? {
-            Ok(()) => {
-                self.summary.durable_bytes = self.summary.requested_bytes;
-                self.summary.unavailable = UnavailableRanges::default();
-                Ok(true)
-            }
-            Err(StoreError::Cancelled | StoreError::Incomplete { .. })
-                if stop.is_terminated() || failure.is_some() =>
-            {
-                Err(failure.unwrap_or_else(describe_interruption))
-            }
-            Err(StoreError::Incomplete { .. }) if self.repair_count == MAX_REPAIR_COUNT => {
-                Err(Error::other(format_args!(
-                    "the received data is damaged again after {MAX_REPAIR_COUNT} repairs; another \
-                     program is writing to the state directory of the output, or its disk is faulty"
-                )))
-            }
-            Err(StoreError::Incomplete { .. }) if self.requeue_lost_leaves() => {
-                self.repair_count += 1;
-                let mut events = deferred_events.into_iter();
-                events.try_for_each(|event| self.handle_event(event))?;
-                Ok(false)
-            }
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    /// Runs `step` after the running disk tasks, and returns its result. Announces a stall meanwhile,
-    /// and fails at the stall timeout or if one of those tasks has failed.
-    fn start_last_step<T: Send + 'static>(
-        &mut self,
-        step: fn(&WorkerStore) -> T,
-    ) -> impl Future<Output = Result<LastStepResult<T>, Error>> + use<T> {
-        let clock = ProgressClock::start();
-        let observer = clock.clone();
-        let (mut tasks, store) = (std::mem::take(&mut self.disk_tasks), self.store.clone());
-        let receiver = self.attachment.receiver.clone();
-        let steps = async move {
-            receiver.wait_for_writes().await;
-            let mut results = Vec::new();
-            while let Some(result) = tasks.join_next().await {
-                results.push(resume_panic(result).await?);
-            }
-            let output = match store.is_on_disk() {
-                true => run_blocking(move || observer.observe_steps(|| step(&store))).await,
-                false => step(&store),
-            };
-            Ok((results, output))
-        };
-        let idle_time = self.attachment.receiver.inspect(Worker::get_idle_time);
-        let (events, summary) = (self.events.clone(), self.update_summary());
-        let announce = move |stall| {
-            let _ = events.send(TransferEvent::Stalled(summary.clone(), stall));
-        };
-        let mut waits = self.waits.clone();
-        async move {
-            let reason = StallReason::SlowOutput;
-            waits
-                .wait_for_step(reason, idle_time, &clock, steps, announce)
-                .await
-        }
-    }
-
-    /// Applies the results of the disk tasks that have preceded a last step, and returns its own.
-    fn end_last_step<T>(&mut self, waited: Result<LastStepResult<T>, Error>) -> Result<T, Error> {
-        self.is_output_blocked = waited.is_err();
-        let (results, output) = waited??;
-        for result in results {
-            match result {
-                DiskResult::Verified { resumed_bytes, .. } => {
-                    self.summary.resumed_bytes += resumed_bytes;
-                }
-                DiskResult::RequestSaved => self.is_saving_request = false,
-                DiskResult::Synced { .. } => self.is_syncing = false,
-            }
-        }
-        Ok(output)
-    }
-
-    /// Stops pulling and syncs. Delivers the available ranges if the request allows it.
-    async fn save_incomplete(&mut self) {
-        self.attachment.receiver.stop();
-        if self.is_stream() || self.is_output_blocked {
-            return;
-        }
-        let is_unavailable = self
-            .summary
-            .error
-            .as_ref()
-            .is_some_and(|error| error.kind() == ErrorKind::Unavailable);
-        let is_partial = is_unavailable
-            && matches!(
-                self.destination,
-                Destination::Path {
-                    allow_partial: true,
-                    ..
-                }
-            );
-        let save = if is_partial {
-            // It copies the output, which takes any time.
-            self.waits.disable_stall_timeout();
-            WorkerStore::finish_partial
-        } else {
-            WorkerStore::sync
-        };
-        let waited = self.start_last_step(save).await;
-        let saved = self.end_last_step(waited);
-        // The caller has dropped the transfer, and this task is about to be aborted.
-        if matches!(saved, Ok(Err(StoreError::Cancelled))) {
-            return;
-        }
-        match saved.and_then(|saved| Ok(saved?)) {
-            Ok(durable_bytes) => self.summary.durable_bytes = durable_bytes,
-            Err(error) if is_partial => self.summary.error = Some(error),
-            Err(error) => tracing::warn!("cannot save the state of the transfer: {error}"),
-        }
-    }
-
-    /// Returns the outcome of a stream that has received every byte, and relays meanwhile. Sets
-    /// `stop_reason` if `stop` ends the wait.
-    async fn wait_for_consumer(
-        &mut self,
-        stop: &mut oneshot::Receiver<StopReason>,
-        stop_reason: &mut Option<StopReason>,
-    ) -> Outcome {
-        let receiver = self.attachment.receiver.clone();
-        loop {
-            tokio::select! {
-                biased;
-                () = receiver.stream_consumed.notified() => return Outcome::Complete,
-                reason = &mut *stop => {
-                    let is_taken = receiver.inspect(Worker::get_readable_offsets).is_empty();
-                    *stop_reason = reason.ok();
-                    return match stop_reason {
-                        Some(StopReason::Cancellation) if is_taken => Outcome::Complete,
-                        Some(StopReason::Cancellation) => Outcome::Cancelled,
-                        // The reader may have ended since it was polled.
-                        _ if receiver.stream_consumed.notified().now_or_never().is_some() => Outcome::Complete,
-                        _ => Outcome::Failed,
-                    };
-                }
-                event = self.attachment.next_event() => {
-                    if let AttachmentEvent::Failed(error) = event
-                        && error.kind() == ErrorKind::Cancelled
-                    {
-                        self.summary.error = Some(error);
-                        self.emit(TransferEvent::Finished);
-                        return Outcome::Cancelled;
-                    }
-                }
-            }
-        }
-    }
-
-    /// Serves other workers until `stop`.
-    async fn relay(&mut self, mut stop: oneshot::Receiver<StopReason>) {
-        loop {
-            tokio::select! {
-                _ = &mut stop => return,
-                _ = self.attachment.next_event() => {}
-            }
-        }
-    }
-
-    fn update_unavailable(&mut self) {
-        let read_report = |worker: &Worker| (worker.list_unavailable(), worker.get_report_state());
-        let (extents, state) = self.attachment.receiver.inspect(read_report);
-        self.summary.unavailable =
-            UnavailableRanges::new(&self.layout, &self.attachment.holders, extents);
-        self.summary.is_report_confirmed = state == ReportState::Confirmed;
-    }
-
-    fn announce_unavailable(&mut self) {
-        if self.has_announcement
-            && self
-                .announced_at
-                .is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL)
-        {
-            (self.has_announcement, self.announced_at) = (false, Some(Instant::now()));
-            self.update_unavailable();
-            self.emit(TransferEvent::Unavailable);
-        }
-    }
-
-    /// Announces a change of the report that the end of the request has overtaken.
-    fn announce_last_report(&mut self) {
-        let announced = (
-            self.summary.unavailable.clone(),
-            self.summary.is_report_confirmed,
-        );
-        self.update_unavailable();
-        if (&self.summary.unavailable, self.summary.is_report_confirmed)
-            != (&announced.0, announced.1)
-        {
-            self.emit(TransferEvent::Unavailable);
-        }
-    }
-
-    fn describe_unavailable(&mut self) -> Error {
-        self.announce_last_report();
-        let message = self
-            .summary
-            .unavailable
-            .describe(&self.layout.version().name);
-        Error::new(ErrorKind::Unavailable, message)
-    }
-
-    fn update_summary(&mut self) -> Summary {
-        self.summary.report_state = self.get_report_state();
-        self.summary.agent_bytes = self.attachment.receiver.get_agent_bytes();
-        self.summary.is_unrelayed = self.attachment.is_unrelayed;
-        (self.summary.received_bytes, self.summary.relayed_bytes) =
-            self.attachment.receiver.get_received_bytes();
-        self.summary.clone()
-    }
-
-    fn emit(&mut self, create_event: impl FnOnce(Summary) -> TransferEvent) {
-        let event = create_event(self.update_summary());
-        // A caller that has dropped the transfer also aborts this task.
-        let _ = self.events.send(event);
     }
 }

@@ -5,21 +5,24 @@ mod delegation;
 mod driver;
 mod holders;
 mod latest;
+mod prior_wait;
+mod query;
 mod request;
 mod stages;
+mod stall;
 mod startup;
 mod stream;
 mod summary;
 mod unavailable;
 mod waiting;
 
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cep_session::{Error, PeerOptions, SchedulerClient};
 use cep_session::{resume_panic, run_blocking};
-use cep_store::worker::{Cancellation, WorkerStore};
+use cep_store::worker::WorkerStore;
 use cep_transport::Config;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -28,65 +31,22 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::pool::Pool;
 pub use attachment::{Attachment, AttachmentEvent};
+use driver::StoreCell;
 pub use holders::Holders;
 pub use latest::AliasKey;
-pub use request::{Destination, Query, ResolvedQuery};
+pub use prior_wait::PriorWait;
+use prior_wait::StartupWait;
+pub use query::{Query, ResolvedQuery};
+pub use request::{Destination, GetRequest};
 pub use stages::Stages;
+pub use stall::Stall;
 pub use startup::enable_write_monitor;
 pub use stream::{StreamOptions, StreamReader};
 pub use summary::{LossReport, Summary, TransferEvent};
 pub use unavailable::{UnavailableRange, UnavailableRanges};
-pub use waiting::Stall;
 
 /// How long a shutdown waits for a blocked disk to release the output's lock.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The parameters of a [`Transfer`].
-#[derive(Clone, Debug)]
-pub struct GetRequest {
-    pub query: Query,
-    pub destination: Destination,
-    pub peer: PeerOptions,
-}
-
-impl GetRequest {
-    fn check_window(&self) -> Result<(), Error> {
-        match &self.destination {
-            Destination::Stream(options) => options.check_window(),
-            Destination::Path { .. } | Destination::Memory => Ok(()),
-        }
-    }
-}
-
-/// What the caller has waited for before it starts a transfer.
-pub struct PriorWait {
-    /// The deadlines for the acknowledgement and for unavailable ranges count from this time.
-    pub started_at: Instant,
-}
-
-impl Default for PriorWait {
-    fn default() -> Self {
-        Self {
-            started_at: Instant::now(),
-        }
-    }
-}
-
-impl PriorWait {
-    pub fn merge(&mut self, other: Self) {
-        self.started_at = self.started_at.min(other.started_at);
-    }
-}
-
-/// A [`PriorWait`] that has ended, so that a later pause of this process does not prolong it.
-#[derive(Default)]
-struct StartupWait {
-    waited: Duration,
-    /// The titles that the caller has checked against the version.
-    titles: Vec<String>,
-    /// Set if the caller has resolved `NAME@latest`.
-    alias_key: Option<AliasKey>,
-}
 
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
 pub struct Transfer {
@@ -97,14 +57,6 @@ pub struct Transfer {
     stop: oneshot::Sender<driver::StopReason>,
     reader: Option<StreamReader>,
     has_finished: bool,
-}
-
-/// What a transfer shares with its task.
-#[derive(Clone, Default)]
-struct StoreCell {
-    /// Empty until the store has been opened.
-    store: Arc<OnceLock<Arc<WorkerStore>>>,
-    cancellation: Cancellation,
 }
 
 /// Cancels the disk operations of a dropped transfer, which aborting its task does not reach.

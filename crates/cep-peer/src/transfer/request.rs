@@ -1,29 +1,27 @@
 //! Turns a request in the user's terms into a selection and the records that it touches.
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::PathBuf;
 
-use cep_layout::{
-    Extent, FileId, Hash, NamedPattern, Pattern, RequestLayout, Selection, SelectionItem,
-    VersionName,
-};
-use cep_messages::catalog::{PathEntry, RecordPage};
-use cep_session::{Error, SchedulerClient, catalog};
-use cep_store::worker::{OutputForm, read_request};
-use serde::Serialize;
+use cep_session::{Error, PeerOptions};
 
-use super::{Holders, StreamOptions};
+use super::StreamOptions;
+use super::query::Query;
 
-/// Bytes of one version.
-#[derive(Clone, Debug, Serialize)]
-pub struct Query {
-    pub version: VersionName,
-    /// Files and directories. It may be empty for the whole version.
-    pub paths: Vec<String>,
-    /// Ranges. One without a file name applies to each file of `paths`. Without any, the query
-    /// selects whole files.
-    pub patterns: Vec<NamedPattern>,
+/// The parameters of a [`Transfer`].
+#[derive(Clone, Debug)]
+pub struct GetRequest {
+    pub query: Query,
+    pub destination: Destination,
+    pub peer: PeerOptions,
+}
+
+impl GetRequest {
+    pub(super) fn check_window(&self) -> Result<(), Error> {
+        match &self.destination {
+            Destination::Stream(options) => options.check_window(),
+            Destination::Path { .. } | Destination::Memory => Ok(()),
+        }
+    }
 }
 
 /// Where a transfer puts its bytes.
@@ -46,154 +44,4 @@ pub enum Destination {
     Memory,
     /// Packed bytes in order, for [`Transfer::take_reader`](super::Transfer::take_reader).
     Stream(StreamOptions),
-}
-
-/// A query with everything that is needed to pull it.
-#[derive(Clone)]
-pub struct ResolvedQuery {
-    pub layout: Arc<RequestLayout>,
-    pub holders: Holders,
-    pub form: OutputForm,
-}
-
-impl ResolvedQuery {
-    /// Checks `selection` against its `records`.
-    pub fn new(
-        selection: Arc<Selection>,
-        records: RecordPage,
-        form: OutputForm,
-    ) -> Result<Self, Error> {
-        let layout =
-            RequestLayout::new(records.version, selection, records.files, records.segments);
-        Ok(Self {
-            layout: Arc::new(layout.map_err(Error::invalid)?),
-            holders: Holders(records.holders),
-            form,
-        })
-    }
-}
-
-impl Query {
-    /// Looks up the query's files and segments. Fails with [`cep_session::ErrorKind::NotFound`] if the
-    /// version is unknown or not sealed.
-    pub async fn resolve(&self, client: &SchedulerClient) -> Result<ResolvedQuery, Error> {
-        let mut patterns = self.group_patterns();
-        let shared_patterns = patterns.remove(&None);
-        let mut paths = self.list_paths(shared_patterns.is_some() || patterns.is_empty())?;
-        let path_count = paths.len();
-        paths.extend(patterns.keys().flatten().map(|&file| file.to_owned()));
-        let resolution = catalog::resolve(client, &self.version, &paths).await?;
-        let entries = paths
-            .iter()
-            .zip(resolution.entries)
-            .map(|(path, entry)| entry.ok_or_else(|| Error::from_absent_path(&self.version, path)));
-        let entries = entries.collect::<Result<Vec<PathEntry>, Error>>()?;
-
-        let file_count = resolution.version.file_count;
-        if shared_patterns.is_some() && self.paths.is_empty() && file_count != 1 {
-            return Err(Error::invalid(format_args!(
-                "version {} has {file_count} files, so a range needs a file name",
-                self.version
-            )));
-        }
-        let shared_extent = shared_patterns.map(build_extent).transpose()?;
-        let mut extents = vec![shared_extent; path_count];
-        for patterns in patterns.into_values() {
-            extents.push(Some(build_extent(patterns)?));
-        }
-        let items = entries
-            .iter()
-            .zip(extents)
-            .map(|(entry, extent)| SelectionItem::new(entry.files.clone(), extent));
-        let selection = Arc::new(Selection::new(items).map_err(Error::invalid)?);
-        let records = match resolution.records {
-            Some(records) => records,
-            None => {
-                catalog::fetch_records(client, resolution.version.get_catalog_id(), &selection)
-                    .await?
-            }
-        };
-        ResolvedQuery::new(
-            selection,
-            records,
-            self.get_output_form(&entries[..path_count], file_count),
-        )
-    }
-
-    /// Returns whether an earlier run of this query and `titles`, in the cluster of `client`, has stored the state
-    /// of `output`. Blocks on disk I/O.
-    pub fn has_state(&self, client: &SchedulerClient, titles: &[String], output: &Path) -> bool {
-        read_request(output).is_some_and(|stored| stored.key == self.compute_key(client, titles))
-    }
-
-    /// Like [`Self::has_state`], but only if a leader has acknowledged a run.
-    pub fn has_acknowledged_state(
-        &self,
-        client: &SchedulerClient,
-        titles: &[String],
-        output: &Path,
-    ) -> bool {
-        read_request(output).is_some_and(|stored| {
-            let is_same = match self.version.is_latest() {
-                true => self
-                    .find_unfinished_version(client, titles, output)
-                    .is_some(),
-                false => stored.key == self.compute_key(client, titles),
-            };
-            is_same
-                && stored.owner == client.endpoint().identity().name
-                && Holders::load(output, stored.id).is_some()
-        })
-    }
-
-    /// Returns the key of its stored request. Only within one cluster does a version's name determine
-    /// its bytes.
-    pub(super) fn compute_key(&self, client: &SchedulerClient, titles: &[String]) -> Hash {
-        let authority = client.endpoint().get_authority();
-        let mut bytes = cep_messages::encode(&(authority, self));
-        bytes.extend(titles.iter().flat_map(cep_messages::encode));
-        *blake3::hash(&bytes).as_bytes()
-    }
-
-    /// Returns the patterns by their file name.
-    fn group_patterns(&self) -> BTreeMap<Option<&str>, Vec<Pattern>> {
-        let mut patterns: BTreeMap<Option<&str>, Vec<Pattern>> = BTreeMap::new();
-        for named in &self.patterns {
-            patterns
-                .entry(named.file.as_deref())
-                .or_default()
-                .push(named.pattern.clone());
-        }
-        patterns
-    }
-
-    /// Returns the paths whose files are selected whole, or by the patterns without a file name.
-    fn list_paths(&self, uses_paths: bool) -> Result<Vec<String>, Error> {
-        match (uses_paths, self.paths.first()) {
-            (true, None) => Ok(vec![String::new()]),
-            (false, Some(path)) => Err(Error::invalid(format_args!(
-                "file {path:?} has no range: every range names its own file"
-            ))),
-            _ => Ok(self.paths.clone()),
-        }
-    }
-
-    fn get_output_form(&self, entries: &[PathEntry], file_count: FileId) -> OutputForm {
-        match entries {
-            _ if !self.patterns.is_empty() || (self.paths.is_empty() && file_count == 1) => {
-                OutputForm::Packed
-            }
-            [entry] if entry.length.is_some() => OutputForm::Packed,
-            [entry] if !entry.path.is_empty() => OutputForm::Tree {
-                strip_prefix: format!("{}/", entry.path),
-            },
-            _ => OutputForm::Tree {
-                strip_prefix: String::new(),
-            },
-        }
-    }
-}
-
-fn build_extent(patterns: Vec<Pattern>) -> Result<Extent, Error> {
-    Extent::from_patterns(patterns).map_err(Error::invalid)
 }

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::attachment::{Attachment, AttachmentEvent, StageCommands};
-use super::request::ResolvedQuery;
+use super::query::ResolvedQuery;
 use crate::pool::Pool;
 use crate::pull::Receiver;
 

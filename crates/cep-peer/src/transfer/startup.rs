@@ -24,12 +24,12 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::delegation::Delegation;
+use super::driver::StoreCell;
 use super::holders::HeldSegments;
+use super::prior_wait::StartupWait;
 use super::stages::Stages;
 use super::waiting::LeaderWait;
-use super::{
-    AliasKey, Attachment, Destination, GetRequest, Holders, ResolvedQuery, StartupWait, StoreCell,
-};
+use super::{AliasKey, Attachment, Destination, GetRequest, Holders, ResolvedQuery};
 use crate::agent::{Feed, select_task_window};
 use crate::pool::Pool;
 use crate::pull::Receiver;

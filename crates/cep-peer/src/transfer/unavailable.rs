@@ -10,12 +10,14 @@ use itertools::Itertools;
 use serde::{Serialize, Serializer};
 
 use super::Holders;
-use super::waiting::format_nodes;
 
 /// The largest flat array that [`UnavailableRanges::write_json`] writes.
 const MAX_FLAT_JSON_BYTES: usize = 64 << 20;
 /// The most patterns that it writes instead: one for each file of the largest version.
 const MAX_JSON_PATTERN_COUNT: usize = MAX_FILE_COUNT;
+
+/// The most node names in one message.
+const MAX_NAMED_NODE_COUNT: usize = 8;
 
 /// Requested bytes without a reachable, intact source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -321,6 +323,19 @@ fn merge_adjacent(
     }
     left.length += right.length;
     Ok(left)
+}
+
+/// Lists the first of the node `names` for a message.
+pub(super) fn format_nodes(names: &[String]) -> String {
+    let quoted = names
+        .iter()
+        .take(MAX_NAMED_NODE_COUNT)
+        .map(|name| format!("{name:?}"))
+        .join(", ");
+    match names.len().saturating_sub(MAX_NAMED_NODE_COUNT) {
+        0 => format!("holders: {quoted}"),
+        count => format!("holders: {quoted} and {count} more"),
+    }
 }
 
 #[cfg(test)]

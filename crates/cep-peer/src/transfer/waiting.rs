@@ -1,77 +1,20 @@
 //! How long a transfer waits for a stalled source, and for the holders of unavailable ranges.
 
-use std::fmt;
 use std::time::Duration;
 
 use cep_core::worker::{ReportState, STALL_THRESHOLD, StallReason};
 use cep_session::{Error, Stopwatch, get_next_tick};
 use cep_session::{WaitLimits, run_blocking};
 use cep_store::holder::ProgressClock;
-use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use super::stall::Stall;
 use super::{Summary, TransferEvent};
 
 /// The interval at which a stall is announced again.
 const STALL_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
-/// The most node names in one message.
-const MAX_NAMED_NODE_COUNT: usize = 8;
-
-/// Why a transfer is receiving nothing.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Stall {
-    pub reason: StallReason,
-    /// The names of the holders concerned.
-    pub nodes: Vec<String>,
-    /// The time since the last byte.
-    pub duration: Duration,
-}
-
-impl Stall {
-    /// Returns `no_source`, `slow_source`, `slow_output`, `no_leader` or `queued`.
-    pub fn get_reason_name(&self) -> &'static str {
-        self.describe_reason().0
-    }
-
-    fn describe_reason(&self) -> (&'static str, &'static str) {
-        match self.reason {
-            StallReason::NoSource => ("no_source", "some ranges have no holder that serves them"),
-            StallReason::SlowSource => ("slow_source", "its sources have not answered"),
-            StallReason::SlowOutput => ("slow_output", "the disk of its output has not answered"),
-            StallReason::NoLeader => ("no_leader", "no scheduler is planning"),
-            StallReason::Queued => ("queued", "its sources are assigned to other requests"),
-        }
-    }
-}
-
-impl fmt::Display for Stall {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (seconds, cause) = (self.duration.as_secs(), self.describe_reason().1);
-        write!(
-            formatter,
-            "the request has been stalled for {seconds} s: {cause}"
-        )?;
-        if !self.nodes.is_empty() {
-            write!(formatter, " ({})", format_nodes(&self.nodes))?;
-        }
-        Ok(())
-    }
-}
-
-/// Lists the first of the node `names` for a message.
-pub(super) fn format_nodes(names: &[String]) -> String {
-    let quoted = names
-        .iter()
-        .take(MAX_NAMED_NODE_COUNT)
-        .map(|name| format!("{name:?}"))
-        .join(", ");
-    match names.len().saturating_sub(MAX_NAMED_NODE_COUNT) {
-        0 => format!("holders: {quoted}"),
-        count => format!("holders: {quoted} and {count} more"),
-    }
-}
 
 /// What a transfer must do about its time without a byte.
 #[derive(Debug, PartialEq, Eq)]

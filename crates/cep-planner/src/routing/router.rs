@@ -7,7 +7,7 @@ use cep_layout::GROUP_BYTES;
 use super::budget::{Budget, RECOVERY_BUDGET_ROUNDS};
 use crate::assignments::LATE_ROUNDS;
 use crate::cells::{CellMask, RegionId};
-use crate::history::History;
+use crate::history::SourceHistory;
 use crate::index::{EntryIndex, Region, Request, Role};
 use crate::network::Network;
 use crate::peers::PeerKey;
@@ -54,7 +54,7 @@ pub struct Router<'a> {
     pub key: PeerKey,
     pub request: &'a Request,
     pub version: &'a Version,
-    pub history: &'a History,
+    pub history: &'a SourceHistory,
     pub time_scale: &'a TimeScale,
     pub budget: Budget,
     /// The result of [`get_assignment_bytes`].

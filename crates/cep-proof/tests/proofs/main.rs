@@ -8,7 +8,7 @@ use cep_proof::{
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use reference::{Holder, Segment, choose_subset, get_bytes};
+use reference::{ReferenceHolder, Segment, choose_subset, get_bytes};
 
 fn for_each_segment(mut check: impl FnMut(&mut StdRng, &Segment, Tree, RangeSet)) {
     for seed in 0..300 {
@@ -22,7 +22,7 @@ fn for_each_segment(mut check: impl FnMut(&mut StdRng, &Segment, Tree, RangeSet)
 
 fn encode_block(segment: &Segment, block: &Block) -> Vec<u8> {
     let mut payload = Vec::new();
-    let Ok(()) = block.encode(&mut Holder::new(segment, segment), &mut payload);
+    let Ok(()) = block.encode(&mut ReferenceHolder::new(segment, segment), &mut payload);
     payload
 }
 
@@ -62,7 +62,7 @@ fn root_of_a_cut_reads_only_the_groups_at_the_cuts() {
             part.offsets
                 .clip(start..random.random_range(start..bounds.end) + 1),
         );
-        let mut holder = Holder::new(part, &cut);
+        let mut holder = ReferenceHolder::new(part, &cut);
         assert_eq!(
             compute_root(&Tree::new(&cut.extent), &mut holder),
             Ok(cut.get_root())
@@ -113,7 +113,7 @@ fn strided_block_of_several_windows_verifies_and_reads_each_byte_once() {
         let starts = (7..4096 - length).step_by(stride);
         let served: RangeSet = starts.map(|start| start..start + length).collect();
         let block = Block::new(tree, &served, &Anchors::root(), &served).unwrap();
-        let (mut holder, mut payload) = (Holder::new(&segment, &segment), Vec::new());
+        let (mut holder, mut payload) = (ReferenceHolder::new(&segment, &segment), Vec::new());
 
         let Ok(()) = block.encode(&mut holder, &mut payload);
 

@@ -65,13 +65,13 @@ impl Segment {
 }
 
 /// Serves `segment` from the hashes that were stored for the larger `part`.
-pub struct Holder<'a> {
+pub struct ReferenceHolder<'a> {
     pub part: &'a Segment,
     pub segment: &'a Segment,
     pub read_byte_count: u64,
 }
 
-impl<'a> Holder<'a> {
+impl<'a> ReferenceHolder<'a> {
     pub fn new(part: &'a Segment, segment: &'a Segment) -> Self {
         Self {
             part,
@@ -81,7 +81,7 @@ impl<'a> Holder<'a> {
     }
 }
 
-impl TreeSource for Holder<'_> {
+impl TreeSource for ReferenceHolder<'_> {
     type Error = Infallible;
 
     fn get_stored_hash(&mut self, node: Node) -> Result<Option<Hash>, Infallible> {

@@ -4,19 +4,17 @@
 //! an election, its start in the log keeps publications waiting until a timeout. Safety does not depend
 //! on that timeout, because the log refuses to resume a seal after a publication.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cep_core::catalog::Catalog;
 use cep_layout::VersionName;
 use cep_messages::catalog::{CatalogCommand, PublishRequest, SealId};
 use cep_messages::session::CallError;
-use parking_lot::Mutex;
-use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
+use tokio::sync::{OwnedRwLockReadGuard, OwnedRwLockWriteGuard};
 use tokio::time::{Instant, sleep};
 
 use super::CatalogService;
+use super::version_locks::VersionLocks;
 
 /// How long a new leader awaits the callers of running seals. They search it for at most 20 s.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,27 +22,9 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_secs(30);
 const REPETITION_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
-pub(super) struct VersionLocks {
-    /// Publications share a version's lock. A seal holds it exclusively.
-    locks: Mutex<BTreeMap<VersionName, Weak<RwLock<()>>>>,
-    /// When the last call of each seal has ended, by its term. Kept for [`FAILOVER_TIMEOUT`].
-    call_end_times: Mutex<BTreeMap<(u64, SealId), Instant>>,
-}
-
-impl VersionLocks {
-    fn get_lock(&self, name: &VersionName) -> Arc<RwLock<()>> {
-        let mut locks = self.locks.lock();
-        locks.retain(|_, lock| lock.strong_count() > 0);
-        let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
-        locks.insert(name.clone(), Arc::downgrade(&lock));
-        lock
-    }
-}
-
 /// Exists during one call of a seal.
 pub(super) struct SealGuard<'a> {
-    locks: &'a VersionLocks,
+    pub(super) locks: &'a VersionLocks,
     term: u64,
     seal: SealId,
     _exclusive: OwnedRwLockWriteGuard<()>,

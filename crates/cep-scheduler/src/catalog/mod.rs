@@ -7,6 +7,7 @@ mod reads;
 mod replication;
 mod seal;
 mod tasks;
+mod version_locks;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,8 +25,8 @@ use cep_messages::session::{CallError, NodeAddresses};
 use cep_transport::{Identity, Role, ping_node};
 use tokio::sync::{Semaphore, watch};
 
+use self::version_locks::VersionLocks;
 use crate::raft::RaftHandle;
-use exclusion::VersionLocks;
 pub(crate) use seal::run_blocking;
 use tasks::{NODE_TIMEOUT, TaskQueues};
 

@@ -5,6 +5,7 @@
 mod connections;
 mod metrics;
 mod page;
+mod page_bars;
 mod page_copies;
 mod page_requests;
 mod page_versions;

@@ -4,6 +4,7 @@ use cep_messages::admin::{Overview, ReplicaState, ReplicaStatus, SchedulerStatus
 use indicatif::DecimalBytes;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
+use super::page_bars::{get_percent, render_bar};
 use super::page_copies::{render_alerts, render_copy_progress};
 use super::page_requests::{render_requests, render_total_progress};
 use super::page_versions::render_version;
@@ -126,12 +127,4 @@ fn render_nodes(overview: &Overview) -> Markup {
             }
         }
     }
-}
-
-pub(super) fn render_bar(percent: f64) -> Markup {
-    html! { div.bar { div style={ "width:" (percent) "%" } {} } }
-}
-
-pub(super) fn get_percent(value: u64, maximum: u64) -> f64 {
-    (100.0 * value as f64 / maximum.max(1) as f64).round()
 }

@@ -6,7 +6,7 @@ use cep_messages::admin::{Deficit, Overview, VersionStatus};
 use indicatif::DecimalBytes;
 use maud::{Markup, html};
 
-use super::page::{get_percent, render_bar};
+use super::page_bars::{get_percent, render_bar};
 
 /// The most versions that one line of the summary names.
 const MAX_NAMED_VERSIONS: usize = 5;

@@ -8,7 +8,7 @@ use cep_messages::admin::{
 use indicatif::{DecimalBytes, HumanDuration};
 use maud::{Markup, html};
 
-use super::page::{get_percent, render_bar};
+use super::page_bars::{get_percent, render_bar};
 
 /// The script draws the plot, from the rates that it has fetched.
 pub(super) fn render_total_progress(total: TotalProgress) -> Markup {

@@ -1,10 +1,11 @@
 //! The status page's maps of replicas and demand.
 
-use cep_messages::admin::{FileRange, MAX_OVERVIEW_LOST_RANGES, MapSlice, VersionStatus};
+use cep_messages::admin::{MAX_OVERVIEW_LOST_RANGES, MapSlice, VersionStatus};
+use cep_messages::replication::FileRange;
 use indicatif::DecimalBytes;
 use maud::{Markup, html};
 
-use super::page::get_percent;
+use super::page_bars::get_percent;
 use super::page_copies::format_file_count;
 
 const MAX_FILE_LABELS: usize = 16;

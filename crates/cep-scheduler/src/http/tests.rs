@@ -2,9 +2,10 @@
 
 use cep_layout::{NodeId, VersionId};
 use cep_messages::admin::{
-    Availability, Deficit, FileRange, MapSlice, NodeStatus, Overview, ReplicaStatus, RequestState,
+    Availability, Deficit, MapSlice, NodeStatus, Overview, ReplicaStatus, RequestState,
     VersionStatus,
 };
+use cep_messages::replication::FileRange;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use cep_core::recovery::{History, Recovery};
+use cep_core::recovery::{LogHistory, Recovery};
 use cep_messages::raft::{Incarnation, ReplicaId, ReplicaPosition};
 use cep_transport::{Endpoint, SchedulerAddress};
 use openraft::raft::VoteRequest;
@@ -15,7 +15,7 @@ use tokio::sync::{Notify, RwLock, watch};
 use super::{
     contact::ContactHistory,
     epoch::EpochTracker,
-    network::{PeerClient, Refusal},
+    network::{PeerClient, RpcRefusal},
     storage::Storage,
     types::{TypeConfig, encode_term, get_log_position},
 };
@@ -31,7 +31,7 @@ pub(super) struct ReplicaContext {
     pub recovery: watch::Sender<Recovery>,
     pub epochs: Arc<EpochTracker>,
     /// The peers whose latest reply to a probe had a history that diverges from this replica's.
-    pub diverged_peers: Mutex<BTreeMap<ReplicaId, History>>,
+    pub diverged_peers: Mutex<BTreeMap<ReplicaId, LogHistory>>,
     pub contacts: Mutex<ContactHistory>,
     /// Each vote request of a peer holds it for reading until the vote is durable.
     pub syncing_votes: RwLock<()>,
@@ -108,11 +108,11 @@ impl ReplicaContext {
     }
 
     /// Returns the ID of the other replica called `name`.
-    pub fn find_peer(&self, name: &str) -> Result<ReplicaId, Refusal> {
+    pub fn find_peer(&self, name: &str) -> Result<ReplicaId, RpcRefusal> {
         let mut peers = self.peers.keys().copied();
         let peer = peers.find(|&peer| self.get_name(peer).as_deref() == Some(name));
         let own_name = &self.own_address.name;
-        peer.ok_or_else(|| Refusal::Invalid(format!("{name:?} is not a peer of {own_name:?}")))
+        peer.ok_or_else(|| RpcRefusal::Invalid(format!("{name:?} is not a peer of {own_name:?}")))
     }
 
     /// Returns whether the last leader may be merely slow, and not stopped.
@@ -123,32 +123,32 @@ impl ReplicaContext {
     }
 
     /// Applies the recovery rule to a vote request from another replica or from this one.
-    pub fn check_vote(&self, request: &VoteRequest<TypeConfig>) -> Result<(), Refusal> {
+    pub fn check_vote(&self, request: &VoteRequest<TypeConfig>) -> Result<(), RpcRefusal> {
         let candidate = ReplicaPosition {
             term: encode_term(&request.vote.leader_id),
             last_log: get_log_position(request.last_log_id.as_ref()),
         };
         let is_allowed = self.recovery.borrow().allows_vote(candidate);
-        is_allowed.then_some(()).ok_or(Refusal::Recovering)
+        is_allowed.then_some(()).ok_or(RpcRefusal::Recovering)
     }
 
     /// Like [`Self::check_vote`], for another replica whose log has `history`.
     pub fn check_candidate(
         &self,
         request: &VoteRequest<TypeConfig>,
-        history: &History,
-    ) -> Result<(), Refusal> {
+        history: &LogHistory,
+    ) -> Result<(), RpcRefusal> {
         if history.diverges_from(&self.storage.get_history()) {
-            return Err(Refusal::Diverged);
+            return Err(RpcRefusal::Diverged);
         }
         self.check_vote(request)
     }
 
     /// Refuses to send or accept entries and heartbeats while the disk is blocked. Followers then
     /// elect another leader, and a leader notices that it cannot commit.
-    pub fn check_disk(&self) -> Result<(), Refusal> {
+    pub fn check_disk(&self) -> Result<(), RpcRefusal> {
         if self.storage.is_disk_blocked() {
-            return Err(Refusal::from_failure("its disk is blocked"));
+            return Err(RpcRefusal::from_failure("its disk is blocked"));
         }
         Ok(())
     }

@@ -15,12 +15,10 @@ use openraft::{async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 
-use super::{
-    metadata::ClusterMetadata,
-    network::Refusal,
-    storage::LogStore,
-    types::{LogId, Raft, TypeConfig, decode_term},
-};
+use super::metadata::ClusterMetadata;
+use super::network::RpcRefusal;
+use super::storage::{LogStore, Raft};
+use super::types::{LogId, TypeConfig, decode_term};
 use crate::Error;
 
 /// How long the status shows a peer's refusal. Peers repeat it every 2 s or more often.
@@ -92,7 +90,7 @@ impl EpochTracker {
         sender: &str,
         record: &EpochRecord,
         is_admitted: bool,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RpcRefusal> {
         let epoch = record.epoch;
         if epoch == self.get_epoch() {
             return Ok(());
@@ -113,7 +111,7 @@ impl EpochTracker {
             return Ok(());
         }
         self.record_refusal(sender, epoch);
-        Err(Refusal::OtherEpoch(self.log.get_epoch_record()))
+        Err(RpcRefusal::OtherEpoch(self.log.get_epoch_record()))
     }
 
     /// Notes that `peer` has seen `epoch`, if that makes it refuse this replica.

@@ -18,12 +18,11 @@ use openraft::{
 };
 use tokio::sync::watch;
 
-use super::{
-    monitor::has_applied_current_term,
-    network::{MAX_COMMAND_BYTES, PeerClient},
-    replica::Replica,
-    types::{LogCommand, Raft},
-};
+use super::monitor::has_applied_current_term;
+use super::network::{MAX_COMMAND_BYTES, PeerClient};
+use super::replica::Replica;
+use super::storage::Raft;
+use super::types::LogCommand;
 
 /// The interval between attempts while the leader's lease has lapsed.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);

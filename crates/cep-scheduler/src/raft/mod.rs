@@ -33,7 +33,7 @@ use self::{
 };
 pub use self::{
     handle::RaftHandle,
-    network::{Refusal, RpcError},
+    network::{RpcError, RpcRefusal},
     operator::{query_revocations, replace_replica, start_epoch},
     storage::{FormatError, StorageError},
 };

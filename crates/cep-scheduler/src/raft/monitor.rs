@@ -10,14 +10,12 @@ use cep_messages::session::Leadership;
 use cep_transport::get_unix_milliseconds;
 use openraft::{Instant as _, RaftMetrics, async_runtime::WatchReceiver};
 
-use super::{
-    contact::Contact,
-    context::ReplicaContext,
-    metadata::{MetadataChange, UNASSIGNED_ADDRESS},
-    replica::Replica,
-    storage::Storage,
-    types::{LogCommand, Raft, TypeConfig, encode_term},
-};
+use super::contact::Contact;
+use super::context::ReplicaContext;
+use super::metadata::{MetadataChange, UNASSIGNED_ADDRESS};
+use super::replica::Replica;
+use super::storage::{Raft, Storage};
+use super::types::{LogCommand, TypeConfig, encode_term};
 use crate::Error;
 
 /// A leader without a quorum's response for this long stops serving, and a follower without a

@@ -9,31 +9,31 @@ mod model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cep_core::recovery::{History, Recovery};
+use cep_core::recovery::{LogHistory, Recovery};
 use cep_transport::SchedulerAddress;
 use openraft::EntryPayload;
 
 use super::{
     metadata::{ClusterMetadata, MetadataChange},
-    network::Refusal,
+    network::RpcRefusal,
     types::{Entry, LogCommand, LogId, extend_history},
 };
 
 /// The stored moves of one machine of the replica `name`, and the history of its log.
-struct Report {
+struct MoveReport {
     name: String,
     metadata: ClusterMetadata,
-    history: History,
+    history: LogHistory,
 }
 
 /// The moves that peers have reported to this process.
 #[derive(Default)]
 pub(super) struct ReportedMoves {
     /// The latest history of each peer.
-    histories: BTreeMap<String, History>,
+    histories: BTreeMap<String, LogHistory>,
     /// The latest moves of each machine by its address, so that a replaced one cannot retract those
     /// of its successor.
-    reports: BTreeMap<String, Report>,
+    reports: BTreeMap<String, MoveReport>,
     /// The machines, by address, that have reported since the last [`Self::drop_stale_reports`].
     recent_reporters: BTreeMap<String, SchedulerAddress>,
 }
@@ -45,13 +45,13 @@ impl ReportedMoves {
         &mut self,
         peer: &SchedulerAddress,
         metadata: ClusterMetadata,
-        history: &History,
-        own_history: &History,
+        history: &LogHistory,
+        own_history: &LogHistory,
     ) {
         self.recent_reporters
             .insert(peer.address.clone(), peer.clone());
         self.histories.insert(peer.name.clone(), history.clone());
-        let report = Report {
+        let report = MoveReport {
             name: peer.name.clone(),
             metadata,
             history: history.clone(),
@@ -83,7 +83,7 @@ impl ReportedMoves {
     }
 
     /// Returns a successor of `replica` in a report that the `known` moves do not continue. An
-    /// interrupted move can be committed on one peer after another has consented to a return.
+    /// interrupted move can be committed on one peer after another has approved a return.
     pub fn find_conflicting_successor(
         &self,
         known: &ClusterMetadata,
@@ -137,13 +137,13 @@ impl ReportedMoves {
 pub(super) struct MoveReplay {
     stored: ClusterMetadata,
     logged: ClusterMetadata,
-    history: History,
+    history: LogHistory,
     last_applied_move: Option<LogId>,
 }
 
 impl MoveReplay {
     /// `logged` and `history` are those of the snapshot.
-    pub fn new(stored: ClusterMetadata, logged: ClusterMetadata, history: History) -> Self {
+    pub fn new(stored: ClusterMetadata, logged: ClusterMetadata, history: LogHistory) -> Self {
         Self {
             stored,
             logged,
@@ -203,11 +203,11 @@ pub(super) fn check_return(
     sender: &SchedulerAddress,
     address_count: usize,
     is_rebuild: bool,
-) -> Result<(), Refusal> {
+) -> Result<(), RpcRefusal> {
     if known.count_addresses(&sender.name) < address_count {
-        Err(Refusal::Recovering)
+        Err(RpcRefusal::Recovering)
     } else if known.find_successor(sender).is_some() && !is_rebuild {
-        Err(Refusal::Invalid(format!(
+        Err(RpcRefusal::Invalid(format!(
             "replica {sender} has been replaced"
         )))
     } else {
@@ -229,7 +229,7 @@ mod tests {
             old_address: replaced.address.clone(),
             new_address: successor.address.clone(),
         });
-        let (mut moves, history) = (ReportedMoves::default(), History::default());
+        let (mut moves, history) = (ReportedMoves::default(), LogHistory::default());
         moves.handle_report(&successor, moved, &history, &history);
         for (reporter, is_known) in [(replaced, true), (successor, false)] {
             moves.handle_report(&reporter, ClusterMetadata::default(), &history, &history);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_core::recovery::{EpochRecord, History, check_majority, choose_epoch_number};
+use cep_core::recovery::{EpochRecord, LogHistory, check_majority, choose_epoch_number};
 use cep_messages::epoch::{Epoch, MAX_EPOCH_NUMBER, TERMS_PER_EPOCH};
 use cep_messages::raft::Incarnation;
 use cep_messages::revocation::Revocations;
@@ -158,7 +158,7 @@ async fn connect_replica(
         replica_names: replicas.into_iter().map(|replica| replica.name).collect(),
         epoch_record: EpochRecord::default(),
         metadata: ClusterMetadata::default(),
-        history: History::default(),
+        history: LogHistory::default(),
     };
     Ok(RpcConnection::open(endpoint, &replica.address, hello)
         .await?

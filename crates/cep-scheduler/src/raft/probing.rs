@@ -2,30 +2,26 @@
 
 use std::{collections::BTreeMap, convert::Infallible, io, time::Duration};
 
-use cep_core::recovery::History;
+use cep_core::recovery::LogHistory;
 use cep_messages::raft::{Probe, ProbeReply, ReplicaId};
-use futures_util::future::{join_all, try_join, try_join_all};
+use futures_util::future::{try_join, try_join_all};
 use tokio::sync::Mutex;
 
-use super::{
-    context::ReplicaContext,
-    network::{PeerClient, Request, Response, RpcError},
-    replica::Replica,
-};
-use crate::Error;
+use super::context::ReplicaContext;
+use super::network::{PeerClient, Request, Response, RpcError};
 
 /// The interval between probes of one replica while there is no bound.
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval between probes while the log is behind the bound.
-const CATCH_UP_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const CATCH_UP_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Exceeds the interval between the replies of a running peer.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
-struct ProbeResult {
-    history: History,
+pub(super) struct ProbeResult {
+    pub(super) history: LogHistory,
     /// Whether the peer has committed an entry as the leader of that history.
-    has_commit: bool,
+    pub(super) has_commit: bool,
     /// `None` if one of the two replicas is at a former address.
     reply: Option<ProbeReply>,
 }
@@ -73,51 +69,11 @@ pub(super) async fn fetch_revocations(context: &ReplicaContext, client: &PeerCli
     }
 }
 
-/// Returns once the other replicas have continued from a restore that this running one has missed.
-pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
-    let context = &replica.context;
-    let mut requests_commit = false;
-    loop {
-        tokio::time::sleep(CATCH_UP_PROBE_INTERVAL).await;
-        if replica.leadership.borrow().leader.is_some() {
-            continue;
-        }
-        let probe = Probe {
-            epoch: context.epochs.get_epoch(),
-            incarnation: context.incarnation,
-            round: 0,
-            requests_commit,
-        };
-        let peers = context.peers.values();
-        let responses = join_all(peers.map(|peer| send_probe(peer, probe))).await;
-        let own_history = context.storage.get_history();
-        let (mut diverged, mut has_commit) = (Vec::new(), false);
-        for response in &responses {
-            if let Some(ProbeResult {
-                history,
-                has_commit: is_leader,
-                ..
-            }) = response
-                && history.diverges_from(&own_history)
-            {
-                diverged.push(history);
-                has_commit |= is_leader;
-            }
-        }
-        if has_commit || own_history.is_superseded(&diverged, context.peers.len() + 1) {
-            return Error::from_raft(
-                "its log has diverged from that of the other replicas, which were restored; start it again to catch up",
-            );
-        }
-        requests_commit = !diverged.is_empty();
-    }
-}
-
 /// Sends `probe` to one peer.
 ///
 /// Diverged replicas can disagree on each other's addresses, so it also compares the histories with
 /// a peer at a former address, and with one that refuses this replica as replaced.
-async fn send_probe(client: &PeerClient, probe: Probe) -> Option<ProbeResult> {
+pub(super) async fn send_probe(client: &PeerClient, probe: Probe) -> Option<ProbeResult> {
     let request = Request::Probe(probe);
     let (history, committed, reply) = match client.call(&request, PROBE_TIMEOUT).await {
         Ok(Response::Probe(reply, _, history)) => (history, reply.committed, Some(reply)),
@@ -138,7 +94,7 @@ async fn send_probe(client: &PeerClient, probe: Probe) -> Option<ProbeResult> {
 
 async fn track_local_log(context: &ReplicaContext) -> io::Result<()> {
     while get_probe(context).is_some() {
-        tokio::time::sleep(PROBE_INTERVAL).await;
+        tokio::time::sleep(RECOVERY_PROBE_INTERVAL).await;
         // Until there is a bound, the log may still be replaced.
         if context.recovery.borrow().get_bound().is_some() {
             let last_log = context.storage.log.get_position().last_log;
@@ -155,7 +111,7 @@ async fn probe_peer(
     context: &ReplicaContext,
     peer: ReplicaId,
     client: &PeerClient,
-    histories: &Mutex<BTreeMap<ReplicaId, History>>,
+    histories: &Mutex<BTreeMap<ReplicaId, LogHistory>>,
 ) -> io::Result<()> {
     while let Some(probe) = get_probe(context) {
         if let Some(result) = send_probe(client, probe).await {
@@ -178,7 +134,7 @@ async fn handle_reply(
     context: &ReplicaContext,
     peer: ReplicaId,
     result: ProbeResult,
-    peer_histories: &mut BTreeMap<ReplicaId, History>,
+    peer_histories: &mut BTreeMap<ReplicaId, LogHistory>,
 ) -> io::Result<()> {
     let ProbeResult {
         history,
@@ -204,9 +160,9 @@ async fn handle_reply(
                 replica_count,
             );
             // An empty or old log agrees with both of two diverged peers, and must not elect either.
-            let is_contested = (peer_histories.iter())
+            let has_diverged_peer = (peer_histories.iter())
                 .any(|(&id, other)| !recovery.is_excluded(id) && other.diverges_from(&history));
-            if !is_unconfirmed && (!is_contested || has_commit) {
+            if !is_unconfirmed && (!has_diverged_peer || has_commit) {
                 recovery.handle_reply(peer, reply);
             }
         });
@@ -246,5 +202,5 @@ async fn wait_for_next_probe(context: &ReplicaContext, last_probe: Probe) {
     }
     let mut recovery = context.recovery.subscribe();
     let next_round = recovery.wait_for(|recovery| recovery.get_probe() != Some(last_probe));
-    let _ = tokio::time::timeout(PROBE_INTERVAL, next_round).await;
+    let _ = tokio::time::timeout(RECOVERY_PROBE_INTERVAL, next_round).await;
 }

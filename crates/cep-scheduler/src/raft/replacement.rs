@@ -5,7 +5,7 @@
 //! is in no quorum once the new one can be in any.
 //!
 //! The exception is a rebuild, in which no leader can exist before a replica has returned to a former
-//! address. That needs the consent of all other replicas, none of which may have recovered, and the
+//! address. That needs the approval of all other replicas, none of which may have recovered, and the
 //! first leader commits it before it serves. The returning replica obtains no recovery bound until a
 //! majority without it has stored the return.
 
@@ -15,13 +15,12 @@ use cep_messages::raft::Probe;
 use cep_transport::SchedulerAddress;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 
-use super::{
-    context::ReplicaContext,
-    metadata::{ClusterMetadata, MetadataChange, UNASSIGNED_ADDRESS},
-    moves::{check_return, is_return_unstored, may_request_return},
-    network::{Refusal, Request, Response, RpcError},
-    types::{LogCommand, Raft},
-};
+use super::context::ReplicaContext;
+use super::metadata::{ClusterMetadata, MetadataChange, UNASSIGNED_ADDRESS};
+use super::moves::{check_return, is_return_unstored, may_request_return};
+use super::network::{Request, Response, RpcError, RpcRefusal};
+use super::storage::Raft;
+use super::types::LogCommand;
 use crate::Error;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,13 +35,13 @@ pub(super) async fn commit_move(
     known: &ClusterMetadata,
     replica: &SchedulerAddress,
     old_address: &str,
-) -> Result<(), Refusal> {
+) -> Result<(), RpcRefusal> {
     let retired = known.plan_move(&replica.name, old_address, UNASSIGNED_ADDRESS);
     let assigned = retired.plan_move(&replica.name, UNASSIGNED_ADDRESS, &replica.address);
     for metadata in [retired, assigned] {
         let change = MetadataChange::MergeAddresses(metadata.clone());
         let result = raft.client_write(LogCommand::ClusterMetadata(change)).await;
-        result.map_err(|_| Refusal::NotLeader)?;
+        result.map_err(|_| RpcRefusal::NotLeader)?;
         confirm_move(context, &replica.name, &metadata).await?;
     }
     Ok(())
@@ -54,9 +53,9 @@ pub(super) async fn confirm_move(
     context: &ReplicaContext,
     name: &str,
     expected: &ClusterMetadata,
-) -> Result<(), Refusal> {
+) -> Result<(), RpcRefusal> {
     if !(context.storage.get_known_metadata()).contains_moves_of(name, expected) {
-        return Err(Refusal::Invalid(format!(
+        return Err(RpcRefusal::Invalid(format!(
             "a concurrent command has moved replica {name:?} to another address"
         )));
     }
@@ -80,7 +79,7 @@ pub(super) async fn confirm_move(
         .take(context.peers.len().div_ceil(2))
         .collect::<()>();
     let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, majority).await;
-    result.map_err(|_| Refusal::NotLeader)
+    result.map_err(|_| RpcRefusal::NotLeader)
 }
 
 /// Returns once this replica has learned that another has taken over its name for good.
@@ -141,7 +140,7 @@ async fn request_return(context: &ReplicaContext) -> bool {
 }
 
 fn is_final_refusal(result: &Result<Response, RpcError>) -> bool {
-    matches!(result, Err(RpcError::Refused(Refusal::Invalid(_))))
+    matches!(result, Err(RpcError::Refused(RpcRefusal::Invalid(_))))
 }
 
 /// Sends `request` to every peer. One that does not answer at its latest address may be returning too.
@@ -165,7 +164,7 @@ pub(super) async fn handle_return(
     sender: &SchedulerAddress,
     address_count: usize,
     is_unanimous: bool,
-) -> Result<(), Refusal> {
+) -> Result<(), RpcRefusal> {
     let storage = &context.storage;
     let client = &context.peers[&context.find_peer(&sender.name)?];
     let is_rebuild = storage
@@ -188,7 +187,7 @@ pub(super) async fn handle_return(
 pub(super) async fn store_reported_return(
     context: &ReplicaContext,
     sender: &SchedulerAddress,
-) -> Result<(), Refusal> {
+) -> Result<(), RpcRefusal> {
     let known = context.storage.get_known_metadata();
     if is_return_unstored(&known, &context.storage.identity.get_metadata(), sender)
         && context.peers.values().any(|peer| peer.target() == sender)
@@ -202,12 +201,12 @@ async fn record_return(
     context: &ReplicaContext,
     known: ClusterMetadata,
     replica: &SchedulerAddress,
-) -> Result<(), Refusal> {
+) -> Result<(), RpcRefusal> {
     tracing::warn!(%replica, "a replica returns to its configured address");
     let (identity, replica) = (context.storage.identity.clone(), replica.clone());
     let update = move || identity.update_metadata(|stored| stored.record_return(&known, &replica));
     let result = tokio::task::spawn_blocking(update).await;
     result
-        .map_err(Refusal::from_failure)?
-        .map_err(Refusal::from_failure)
+        .map_err(RpcRefusal::from_failure)?
+        .map_err(RpcRefusal::from_failure)
 }

@@ -12,15 +12,16 @@ use futures_util::future::join_all;
 use openraft::{SnapshotPolicy, storage::RaftLogStorage};
 use tokio::sync::{SetOnce, watch};
 
-use super::{
-    context::ReplicaContext,
-    metadata::UNASSIGNED_ADDRESS,
-    monitor,
-    network::{NetworkFactory, PeerClient, Refusal},
-    probing::{fetch_revocations, probe_until_caught_up, wait_until_superseded},
-    replacement::{commit_move, confirm_move, wait_for_replacement},
-    types::{Raft, decode_term, get_log_position},
+use super::context::ReplicaContext;
+use super::metadata::UNASSIGNED_ADDRESS;
+use super::monitor;
+use super::network::{NetworkFactory, PeerClient, RpcRefusal};
+use super::probing::{
+    CATCH_UP_PROBE_INTERVAL, ProbeResult, fetch_revocations, probe_until_caught_up, send_probe,
 };
+use super::replacement::{commit_move, confirm_move, wait_for_replacement};
+use super::storage::Raft;
+use super::types::{decode_term, get_log_position};
 use crate::Error;
 
 const HEARTBEAT_INTERVAL_MS: u64 = 75;
@@ -146,9 +147,9 @@ impl Replica {
         Ok(raft)
     }
 
-    pub async fn wait_for_raft(&self) -> Result<&Raft, Refusal> {
+    pub async fn wait_for_raft(&self) -> Result<&Raft, RpcRefusal> {
         let result = tokio::time::timeout(RECOVERY_WAIT, self.raft.wait()).await;
-        result.map_err(|_| Refusal::Recovering)
+        result.map_err(|_| RpcRefusal::Recovering)
     }
 
     /// Returns whether this replica serves, and has committed its marker. Histories take each entry
@@ -177,32 +178,34 @@ impl Replica {
     }
 
     /// Executes the operator's command, and returns once this replica has left its earlier epoch durably.
-    pub async fn start_epoch(&self, record: &EpochRecord) -> Result<(), Refusal> {
+    pub async fn start_epoch(&self, record: &EpochRecord) -> Result<(), RpcRefusal> {
         let context = &self.context;
         if record.members.get(&context.id) != Some(&context.incarnation) {
-            return Err(Refusal::from_failure("it has restarted during the command"));
+            return Err(RpcRefusal::from_failure(
+                "it has restarted during the command",
+            ));
         }
         context.epochs.handle_record("the operator", record, true)?;
         while self.raft.initialized() && !context.epochs.is_vote_raised() {
             tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
         }
         let result = context.storage.log.wait_until_durable().await;
-        result.map_err(Refusal::from_failure)
+        result.map_err(RpcRefusal::from_failure)
     }
 
     /// Commits the new address of a stopped replica. Its old address is refused from then on.
-    pub async fn replace_replica(&self, replacement: SchedulerAddress) -> Result<(), Refusal> {
+    pub async fn replace_replica(&self, replacement: SchedulerAddress) -> Result<(), RpcRefusal> {
         let raft = self
             .raft
             .get()
             .filter(|_| self.can_append())
-            .ok_or(Refusal::NotLeader)?;
+            .ok_or(RpcRefusal::NotLeader)?;
         replacement
             .validate()
-            .map_err(|error| Refusal::Invalid(error.to_string()))?;
+            .map_err(|error| RpcRefusal::Invalid(error.to_string()))?;
         let (context, name) = (&self.context, &replacement.name);
         let create_running_error =
-            || Refusal::Invalid(format!("replica {name:?} is still running; stop it first"));
+            || RpcRefusal::Invalid(format!("replica {name:?} is still running; stop it first"));
         if *name == context.own_address.name {
             return Err(create_running_error());
         }
@@ -219,7 +222,7 @@ impl Replica {
             };
         }
         if (0..=context.peers.len() as u64).any(|id| context.get_address(id) == *new_address) {
-            return Err(Refusal::Invalid(format!(
+            return Err(RpcRefusal::Invalid(format!(
                 "address {new_address} belongs to another replica"
             )));
         }
@@ -257,4 +260,44 @@ fn create_raft_config() -> Arc<openraft::Config> {
             .validate()
             .expect("the constants form a valid configuration"),
     )
+}
+
+/// Returns once the other replicas have continued from a restore that this running one has missed.
+pub(super) async fn wait_until_superseded(replica: &Replica) -> Error {
+    let context = &replica.context;
+    let mut requests_commit = false;
+    loop {
+        tokio::time::sleep(CATCH_UP_PROBE_INTERVAL).await;
+        if replica.leadership.borrow().leader.is_some() {
+            continue;
+        }
+        let probe = Probe {
+            epoch: context.epochs.get_epoch(),
+            incarnation: context.incarnation,
+            round: 0,
+            requests_commit,
+        };
+        let peers = context.peers.values();
+        let responses = join_all(peers.map(|peer| send_probe(peer, probe))).await;
+        let own_history = context.storage.get_history();
+        let (mut diverged, mut has_commit) = (Vec::new(), false);
+        for response in &responses {
+            if let Some(ProbeResult {
+                history,
+                has_commit: is_leader,
+                ..
+            }) = response
+                && history.diverges_from(&own_history)
+            {
+                diverged.push(history);
+                has_commit |= is_leader;
+            }
+        }
+        if has_commit || own_history.is_superseded(&diverged, context.peers.len() + 1) {
+            return Error::from_raft(
+                "its log has diverged from that of the other replicas, which were restored; start it again to catch up",
+            );
+        }
+        requests_commit = !diverged.is_empty();
+    }
 }

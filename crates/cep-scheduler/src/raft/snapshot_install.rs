@@ -4,7 +4,7 @@ use bytes::Bytes;
 use openraft::{Snapshot, raft::AppendEntriesRequest};
 
 use super::{
-    network::Refusal,
+    network::RpcRefusal,
     replica::Replica,
     storage::{SnapshotData, parse_snapshot},
     types::{LogId, Vote},
@@ -15,14 +15,14 @@ pub(super) async fn install_snapshot(
     replica: &Replica,
     vote: Vote,
     content: Bytes,
-) -> Result<Vote, Refusal> {
+) -> Result<Vote, RpcRefusal> {
     let raft = replica.wait_for_raft().await?;
     let snapshot = SnapshotData::Received(content.clone());
     let verify_snapshot = move || parse_snapshot(&content).map(|(meta, _)| meta);
     let Ok(Ok(meta)) = tokio::task::spawn_blocking(verify_snapshot).await else {
-        return Err(Refusal::UnusableSnapshot);
+        return Err(RpcRefusal::UnusableSnapshot);
     };
-    let end = meta.last_log_id.ok_or(Refusal::UnusableSnapshot)?;
+    let end = meta.last_log_id.ok_or(RpcRefusal::UnusableSnapshot)?;
     tracing::info!(index = end.index, "installing a snapshot");
     // Entries before the snapshot's end with a later term are uncommitted. openraft 0.10.2 keeps
     // their ID as its last one if the log is shorter than the snapshot, so a conflicting append
@@ -37,12 +37,12 @@ pub(super) async fn install_snapshot(
         let _conflict = raft
             .append_entries(conflicting)
             .await
-            .map_err(Refusal::from_failure)?;
+            .map_err(RpcRefusal::from_failure)?;
     }
     let result = raft
         .install_full_snapshot(vote, Snapshot { meta, snapshot })
         .await;
-    Ok(result.map_err(Refusal::from_failure)?.vote)
+    Ok(result.map_err(RpcRefusal::from_failure)?.vote)
 }
 
 #[cfg(test)]
@@ -124,7 +124,7 @@ pub(super) mod tests {
 
         let truncated = content.slice(..content.len() - 1);
         let result = install_snapshot(&follower.replica, vote, truncated).await;
-        assert_eq!(result, Err(Refusal::UnusableSnapshot));
+        assert_eq!(result, Err(RpcRefusal::UnusableSnapshot));
         assert_eq!(
             install_snapshot(&follower.replica, vote, content).await,
             Ok(vote)

@@ -6,7 +6,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use cep_core::recovery::{History, TermMarker};
+use cep_core::recovery::{LogHistory, TermMarker};
 use cep_messages::{
     log::CommandResult,
     raft::{LogPosition, ReplicaId},
@@ -15,7 +15,7 @@ use cep_transport::MAX_SCHEDULERS;
 use openraft::{EmptyNode, type_config::alias};
 use serde::{Deserialize, Serialize};
 
-use super::{metadata::MetadataChange, storage::StateMachine};
+use super::metadata::MetadataChange;
 
 /// The number of terms per election term: one for each replica ID.
 const TERMS_PER_ELECTION: u64 = MAX_SCHEDULERS as u64;
@@ -27,7 +27,6 @@ openraft::declare_raft_types!(
         Node = EmptyNode,
 );
 
-pub(super) type Raft = openraft::Raft<TypeConfig, StateMachine>;
 pub(super) type Entry = alias::EntryOf<TypeConfig>;
 pub(super) type LeaderId = alias::LeaderIdOf<TypeConfig>;
 pub(super) type LogId = alias::LogIdOf<TypeConfig>;
@@ -67,7 +66,7 @@ pub(super) fn estimate_entry_bytes(entry: &Entry) -> u64 {
     }
 }
 
-pub(super) fn extend_history(history: &mut History, entry: &Entry) {
+pub(super) fn extend_history(history: &mut LogHistory, entry: &Entry) {
     history.append_entry(get_log_position(Some(&entry.log_id)), get_marker(entry));
 }
 

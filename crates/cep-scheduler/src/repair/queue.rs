@@ -1,4 +1,4 @@
-//! The pending and running jobs of automatic repair, and when each version is surveyed again.
+//! The pending and running jobs of automatic repair, and when each version is scanned again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;

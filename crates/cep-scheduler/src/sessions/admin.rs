@@ -16,8 +16,8 @@ use cep_messages::replication::NodeEntry;
 use cep_messages::session::{CallError, Subject};
 use cep_transport::{Identity, Role};
 
-use super::leader_thread::describe_not_serving;
-use super::{Sessions, Shared, propose_request_command};
+use super::leader_thread::{describe_not_serving, propose_request_command};
+use super::{Sessions, Shared};
 use crate::catalog::run_blocking;
 
 /// The status omits the leader's knowledge if its thread is busy for this long.

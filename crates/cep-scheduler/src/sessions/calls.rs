@@ -10,10 +10,9 @@ use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{Call, CallError, InstanceId, Registration, Reply};
 use cep_transport::{Identity, Role};
 
-use super::connection::Client;
-use super::leader_thread::describe_not_serving;
-use super::table::SessionRoute;
-use super::{Sessions, propose_request_command};
+use super::Sessions;
+use super::client::{Client, SessionRoute};
+use super::leader_thread::{describe_not_serving, propose_request_command};
 
 impl Sessions {
     /// Executes `call`. Returns no reply for an attachment, which the leader thread answers in

@@ -1,7 +1,6 @@
 //! One client connection: its read loop, its write loop, and the announcements of leadership.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,57 +13,20 @@ use cep_messages::session::{
     MAX_QUEUED_MESSAGES, NO_SESSION, Notice, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
 };
 use cep_transport::{
-    Connection, Error, FrameReader, Identity, Role, SharedStream, read_unless_idle,
-    set_path_timeout, write_with_heartbeats,
+    Connection, Error, FrameReader, Role, SharedStream, read_unless_idle, set_path_timeout,
+    write_with_heartbeats,
 };
-use serde::Serialize;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::Sessions;
+use super::client::Client;
 use super::liveness::Watches;
 use super::table::SessionTable;
 
 /// Longer than the interval of a worker's list of lost cells, which then replaces the heartbeat.
 const LEADER_HEARTBEAT_INTERVAL: Duration =
     HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
-
-/// A queued message. A reply keeps its call's slot, so unread replies cannot accumulate.
-#[derive(Serialize)]
-#[serde(transparent)]
-struct Outgoing {
-    message: FromScheduler,
-    #[serde(skip)]
-    _call_slot: Option<OwnedSemaphorePermit>,
-}
-
-/// The identity and the sending side of a connection.
-pub(super) struct Client {
-    pub identity: Identity,
-    pub address: SocketAddr,
-    queue: mpsc::Sender<Outgoing>,
-    overflow: Notify,
-}
-
-impl Client {
-    /// Queues `message` without waiting. A full queue closes the connection.
-    pub(super) fn send(&self, message: FromScheduler) {
-        self.send_with_slot(message, None);
-    }
-
-    fn send_with_slot(&self, message: FromScheduler, slot: Option<OwnedSemaphorePermit>) {
-        if self
-            .queue
-            .try_send(Outgoing {
-                message,
-                _call_slot: slot,
-            })
-            .is_err()
-        {
-            self.overflow.notify_one();
-        }
-    }
-}
 
 /// Runs a connection until it fails, and then ends its calls and its sessions.
 pub(super) async fn serve_connection(
@@ -268,4 +230,14 @@ async fn read_within_lease(
         }
     }
     Err(Error::Idle(IDLE_TIMEOUT))
+}
+
+impl Sessions {
+    /// Serves one connection until it closes.
+    pub async fn serve(self, connection: Connection) {
+        let address = connection.peer_address;
+        if let Err(error) = serve_connection(&self, connection).await {
+            tracing::debug!("connection from {address} ended: {error}");
+        }
+    }
 }

@@ -5,11 +5,12 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use cep_core::leader::{
     Attachment, Inbox, Input, Leader, Output, PlannerSettings, SessionId, StepBudget,
 };
+use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_messages::session::{CallError, FromScheduler, Leadership};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -17,9 +18,8 @@ use tokio::runtime;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::client::SessionRoute;
 use super::outbox::Outbox;
-use super::propose_request_command;
-use super::table::SessionRoute;
 use crate::raft::RaftHandle;
 
 /// Further callers of [`LeaderHandle::inspect`] wait while this many are queued.
@@ -300,4 +300,18 @@ impl LeaderThread {
         }
         self.outbox.flush_if_due();
     }
+}
+
+/// Commits `command` with the current wall clock time.
+pub(super) async fn propose_request_command(
+    raft: &RaftHandle,
+    command: RequestCommand,
+) -> CommandResult {
+    let time = SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_secs();
+    let age = raft.get_leader_age();
+    raft.propose(Command::RequestWithAge { time, age, command })
+        .await
 }

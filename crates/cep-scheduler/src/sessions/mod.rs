@@ -7,6 +7,7 @@
 
 mod admin;
 mod calls;
+mod client;
 mod connection;
 mod leader_thread;
 mod liveness;
@@ -17,11 +18,10 @@ mod table;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use cep_core::status::{CopyRunTable, OriginTable};
-use cep_messages::log::{Command, CommandResult, RequestCommand};
-use cep_transport::{Connection, Endpoint};
+use cep_transport::Endpoint;
 
 use crate::PlannerSettings;
 use crate::catalog::CatalogService;
@@ -77,28 +77,9 @@ impl Sessions {
         })))
     }
 
-    /// Serves one connection until it closes.
-    pub async fn serve(self, connection: Connection) {
-        let address = connection.peer_address;
-        if let Err(error) = connection::serve_connection(&self, connection).await {
-            tracing::debug!("connection from {address} ended: {error}");
-        }
-    }
-
     /// Returns if the leader thread has panicked. The replica must then stop.
     pub async fn wait_for_failure(&self) -> io::Error {
         self.0.leader.wait_for_exit().await;
         io::Error::other("it has panicked")
     }
-}
-
-/// Commits `command` with the current wall clock time.
-async fn propose_request_command(raft: &RaftHandle, command: RequestCommand) -> CommandResult {
-    let time = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs();
-    let age = raft.get_leader_age();
-    raft.propose(Command::RequestWithAge { time, age, command })
-        .await
 }

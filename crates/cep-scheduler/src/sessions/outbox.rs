@@ -10,7 +10,7 @@ use cep_messages::session::FromScheduler;
 use tokio::runtime;
 use tokio::sync::mpsc;
 
-use super::connection::Client;
+use super::client::Client;
 
 /// The interval of the batches of a busy thread.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(1);

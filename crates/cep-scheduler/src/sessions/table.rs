@@ -4,30 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use cep_core::leader::{DownloadSlot, Input, SessionId};
+use cep_core::leader::{Input, SessionId};
 use cep_messages::dispatch::WorkerReport;
 use cep_messages::session::{CallError, MAX_SESSIONS_PER_CONNECTION, Report, SessionKey};
 use parking_lot::Mutex;
 
 use super::Sessions;
-use super::connection::Client;
-
-/// Where the output of a session goes.
-pub(super) struct SessionRoute {
-    pub id: SessionId,
-    pub client: Arc<Client>,
-    pub key: SessionKey,
-    /// Set when a request attaches, before the reply is sent.
-    pub download_slot: Mutex<Option<DownloadSlot>>,
-    is_closed: AtomicBool,
-}
-
-impl SessionRoute {
-    /// A session can close while its registration is being committed, and must then not attach.
-    pub fn is_closed(&self) -> bool {
-        self.is_closed.load(Ordering::SeqCst)
-    }
-}
+use super::client::{Client, SessionRoute};
 
 /// The sessions that have asked for an attachment. Dropping it closes them.
 pub(super) struct SessionTable<'a> {

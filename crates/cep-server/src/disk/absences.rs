@@ -13,7 +13,7 @@ use cep_store::holder::{AbsenceList, HolderStore};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::calls::{Calls, STALL_THRESHOLD};
+use super::calls::{CALL_STALL_THRESHOLD, Calls};
 
 type Request = (VersionId, oneshot::Sender<Absences>);
 
@@ -79,7 +79,7 @@ fn answer_requests(
     };
     let mut mounts = MountWatcher::start();
     loop {
-        let requests = match receiver.recv_timeout(STALL_THRESHOLD) {
+        let requests = match receiver.recv_timeout(CALL_STALL_THRESHOLD) {
             Err(RecvTimeoutError::Disconnected) => return,
             first => Vec::from_iter(first.into_iter().chain(receiver.try_iter())),
         };

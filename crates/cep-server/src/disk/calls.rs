@@ -1,6 +1,6 @@
 //! Runs blocking file operations on threads, and keeps a blocked file from delaying the others.
 //!
-//! A call occupies a slot of its [`Lane`]. A call that does not return loses the slot, and no
+//! A call occupies a slot of its [`CallLimiter`]. A call that does not return loses the slot, and no
 //! further call starts on its file. No call has a timeout.
 
 use std::path::Path;
@@ -21,26 +21,26 @@ use tokio::time::{sleep, timeout};
 
 use super::thread_limit::SHARED_THREAD_COUNT;
 
-/// The slots of one lane.
+/// The slots of one limiter.
 pub(super) const SLOT_COUNT: u32 = 16;
 /// A call is *stalled* when its current system call has lasted this long.
-pub(super) const STALL_THRESHOLD: Duration = Duration::from_millis(250);
+pub(super) const CALL_STALL_THRESHOLD: Duration = Duration::from_millis(250);
 /// The time after which a call that no thread has started is answered: there may be none left.
 const THREAD_START_TIMEOUT: Duration = Duration::from_secs(12);
-/// The limit of the own threads of one lane, those of stalled calls included. If its files are blocked,
+/// The limit of the own threads of one limiter, those of stalled calls included. If its files are blocked,
 /// it starts one call for each further file, until the node has [`SHARED_THREAD_COUNT`] calls.
-const MAX_LANE_THREAD_COUNT: usize = 256;
-/// A lane in which this many files are blocked may have used up its threads.
-const MIN_BLOCKED_FILE_COUNT: usize = MAX_LANE_THREAD_COUNT / SLOT_COUNT as usize - 1;
+const MAX_LIMITER_THREAD_COUNT: usize = 256;
+/// A limiter in which this many files are blocked may have used up its threads.
+const MIN_BLOCKED_FILE_COUNT: usize = MAX_LIMITER_THREAD_COUNT / SLOT_COUNT as usize - 1;
 
 /// A bound on the concurrent calls for one file system of a version, or for one device.
-pub(super) struct Lane {
+pub(super) struct CallLimiter {
     slots: Arc<Semaphore>,
     returned_at: Mutex<Instant>,
     call_count: AtomicUsize,
 }
 
-impl Default for Lane {
+impl Default for CallLimiter {
     fn default() -> Self {
         Self {
             slots: Arc::new(Semaphore::new(SLOT_COUNT as usize)),
@@ -50,10 +50,10 @@ impl Default for Lane {
     }
 }
 
-impl Lane {
-    /// Returns whether the lane's own threads suffice for a further call in each slot.
+impl CallLimiter {
+    /// Returns whether the limiter's own threads suffice for a further call in each slot.
     fn has_own_threads(&self) -> bool {
-        self.call_count.load(Ordering::Relaxed) + SLOT_COUNT as usize <= MAX_LANE_THREAD_COUNT
+        self.call_count.load(Ordering::Relaxed) + SLOT_COUNT as usize <= MAX_LIMITER_THREAD_COUNT
     }
 
     pub async fn acquire_slots(&self, slot_count: u32) -> OwnedSemaphorePermit {
@@ -63,7 +63,7 @@ impl Lane {
 }
 
 struct Call {
-    lane: Arc<Lane>,
+    limiter: Arc<CallLimiter>,
     path: Arc<Path>,
     clock: Arc<CallClock>,
     slots: Option<OwnedSemaphorePermit>,
@@ -71,7 +71,7 @@ struct Call {
     thread: Arc<OnceLock<Pid>>,
     registered_at: Instant,
     /// When it was last seen to wait only for a core or in a queue, and last seen to wait for more.
-    excused_at: Instant,
+    timeout_start: Instant,
     waiting_at: Instant,
     /// When it last caused a search for other blocked files.
     searched_at: Option<Instant>,
@@ -85,10 +85,10 @@ impl Call {
     /// Returns whether the system call has waited for [`BLOCKED_READ_THRESHOLD`]. On a starved host a
     /// call takes that long without any fault, so a thread that only lacks a core starts anew.
     fn is_blocked(&mut self, now: Instant) -> bool {
-        let due_at = self.clock.get_start_time().max(self.excused_at) + BLOCKED_READ_THRESHOLD;
+        let due_at = self.clock.get_start_time().max(self.timeout_start) + BLOCKED_READ_THRESHOLD;
         if now >= due_at && self.waiting_at < due_at {
             if self.thread.get().is_some_and(|&thread| is_runnable(thread)) {
-                self.excused_at = now;
+                self.timeout_start = now;
             } else if self.thread.get().is_some() {
                 self.waiting_at = now;
             }
@@ -100,7 +100,7 @@ impl Call {
     /// which it was seen to be blocked, so that a pause of the process does not end it.
     fn get_absence(&mut self, now: Instant, disk_timeout: Duration) -> Option<Absence> {
         if self.thread.get().is_none() {
-            return (now >= self.excused_at + THREAD_START_TIMEOUT).then_some(Absence::Untested);
+            return (now >= self.timeout_start + THREAD_START_TIMEOUT).then_some(Absence::Untested);
         }
         self.is_blocked(now).then(|| {
             let blocked_duration = now.saturating_duration_since(self.waiting_at);
@@ -183,15 +183,15 @@ impl Drop for CallGuard {
         let Some(call) = calls.remove(&self.id) else {
             return;
         };
-        *call.lane.returned_at.lock() = now;
-        call.lane.call_count.fetch_sub(1, Ordering::Relaxed);
+        *call.limiter.returned_at.lock() = now;
+        call.limiter.call_count.fetch_sub(1, Ordering::Relaxed);
         // A call that returns this late among many shows a long queue that advances. Those that began
         // with or after it may only be waiting for their turn, so their time starts anew.
         if now >= call.registered_at + BLOCKED_READ_THRESHOLD && calls.len() >= SLOT_COUNT as usize
         {
             for other in calls.values_mut() {
                 if other.registered_at + BLOCKED_READ_THRESHOLD >= call.registered_at {
-                    other.excused_at = now;
+                    other.timeout_start = now;
                 }
             }
         }
@@ -207,54 +207,54 @@ impl Calls {
         })))
     }
 
-    /// Runs `work`, which accesses the file at `path`, in a slot of `lane`.
+    /// Runs `work`, which accesses the file at `path`, in a slot of `limiter`.
     pub async fn run_call<T: Send + 'static>(
         &self,
-        lane: &Arc<Lane>,
+        limiter: &Arc<CallLimiter>,
         path: &Arc<Path>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Absence> {
         let call = async {
             loop {
-                let slot = lane.acquire_slots(1).await;
+                let slot = limiter.acquire_slots(1).await;
                 if !self.is_stalled(path) {
-                    return resume_panic(self.start_call(lane, path, slot, work).await).await;
+                    return resume_panic(self.start_call(limiter, path, slot, work).await).await;
                 }
                 drop(slot);
-                sleep(STALL_THRESHOLD / 8).await;
+                sleep(CALL_STALL_THRESHOLD / 8).await;
             }
         };
-        self.wait_unless_blocked(lane, path, call).await
+        self.wait_unless_blocked(limiter, path, call).await
     }
 
     /// Starts `work` on a thread. It continues if the result is dropped.
     pub fn start_call<T: Send + 'static>(
         &self,
-        lane: &Arc<Lane>,
+        limiter: &Arc<CallLimiter>,
         path: &Arc<Path>,
         slots: OwnedSemaphorePermit,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> JoinHandle<T> {
-        let call = self.register_call(lane, path, Some(slots));
+        let call = self.register_call(limiter, path, Some(slots));
         tokio::task::spawn_blocking(move || call.observe_reads(work))
     }
 
     /// Counts the lifetime of the result as a call on `path`.
     pub fn register_call(
         &self,
-        lane: &Arc<Lane>,
+        limiter: &Arc<CallLimiter>,
         path: &Arc<Path>,
         slots: Option<OwnedSemaphorePermit>,
     ) -> CallGuard {
         let (clock, thread) = (CallClock::start(), Arc::new(OnceLock::new()));
         let call = Call {
-            lane: lane.clone(),
+            limiter: limiter.clone(),
             path: path.clone(),
             clock: clock.clone(),
             slots,
             thread: thread.clone(),
             registered_at: clock.get_start_time(),
-            excused_at: clock.get_start_time(),
+            timeout_start: clock.get_start_time(),
             waiting_at: clock.get_start_time(),
             searched_at: None,
         };
@@ -262,7 +262,7 @@ impl Calls {
         table.call_count += 1;
         let id = table.call_count;
         table.calls.insert(id, call);
-        lane.call_count.fetch_add(1, Ordering::Relaxed);
+        limiter.call_count.fetch_add(1, Ordering::Relaxed);
         let calls = self.clone();
         CallGuard {
             calls,
@@ -272,10 +272,10 @@ impl Calls {
         }
     }
 
-    /// Waits for `operation`, which needs a call on `path` in `lane`, for as long as it can end.
+    /// Waits for `operation`, which needs a call on `path` in `limiter`, for as long as it can end.
     pub async fn wait_unless_blocked<T>(
         &self,
-        lane: &Arc<Lane>,
+        limiter: &Arc<CallLimiter>,
         path: &Path,
         operation: impl Future<Output = T>,
     ) -> Result<T, Absence> {
@@ -291,20 +291,20 @@ impl Calls {
             if let Some(reason) = absence.or(is_outdated.then_some(Absence::Untested)) {
                 return Err(reason);
             }
-            if let Ok(result) = timeout(STALL_THRESHOLD, &mut operation).await {
+            if let Ok(result) = timeout(CALL_STALL_THRESHOLD, &mut operation).await {
                 return Ok(result);
             }
-            if self.inspect_lane(lane, started_at) {
+            if self.inspect_limiter(limiter, started_at) {
                 return Err(self.0.lock().get_absence(path).unwrap_or(Absence::Untested));
             }
         }
     }
 
-    /// Returns whether a call on `path`, or any call of `lane`, is blocked.
-    pub fn has_blocked_call(&self, path: &Path, lane: &Arc<Lane>) -> bool {
+    /// Returns whether a call on `path`, or any call of `limiter`, is blocked.
+    pub fn has_blocked_call(&self, path: &Path, limiter: &Arc<CallLimiter>) -> bool {
         let (mut table, now) = (self.0.lock(), Instant::now());
         table.calls.values_mut().any(|call| {
-            (Arc::ptr_eq(&call.lane, lane) || call.path.as_os_str() == path.as_os_str())
+            (Arc::ptr_eq(&call.limiter, limiter) || call.path.as_os_str() == path.as_os_str())
                 && call.is_blocked(now)
         })
     }
@@ -326,8 +326,8 @@ impl Calls {
     pub fn list_stalled_reads(&self, is_selected: impl Fn(&Path) -> bool) -> Vec<StalledRead> {
         let (table, now) = (self.0.lock(), Instant::now());
         let calls = table.calls.values();
-        let stalled =
-            calls.filter(|call| call.get_age(now) >= STALL_THRESHOLD && is_selected(&call.path));
+        let stalled = calls
+            .filter(|call| call.get_age(now) >= CALL_STALL_THRESHOLD && is_selected(&call.path));
         let describe = |call: &Call| StalledRead {
             clock: Arc::downgrade(&call.clock),
             seen_at: now,
@@ -356,7 +356,7 @@ impl Calls {
     pub fn abandon_calls(&self, is_replaced: impl Fn(&Path) -> bool) {
         let table = &mut *self.0.lock();
         for (_, call) in table.calls.extract_if(|_, call| is_replaced(&call.path)) {
-            call.lane.call_count.fetch_sub(1, Ordering::Relaxed);
+            call.limiter.call_count.fetch_sub(1, Ordering::Relaxed);
             table.abandoned_count += 1;
         }
     }
@@ -380,12 +380,12 @@ impl Calls {
         }
     }
 
-    /// Returns how many calls `lane` may start without a slot. It has some threads of its own, so that
+    /// Returns how many calls `limiter` may start without a slot. It has some threads of its own, so that
     /// another blocked file system leaves it those.
-    pub fn count_free_threads(&self, lane: &Lane) -> usize {
+    pub fn count_free_threads(&self, limiter: &CallLimiter) -> usize {
         let own_count = (*SHARED_THREAD_COUNT / 8).max(SLOT_COUNT as usize);
         let shared_count = SHARED_THREAD_COUNT.saturating_sub(self.0.lock().calls.len());
-        shared_count.max(own_count.saturating_sub(lane.call_count.load(Ordering::Relaxed)))
+        shared_count.max(own_count.saturating_sub(limiter.call_count.load(Ordering::Relaxed)))
     }
 
     /// Returns whether no further call may start on `path` for now.
@@ -393,24 +393,26 @@ impl Calls {
         let (table, now) = (self.0.lock(), Instant::now());
         table.calls.values().any(|call| {
             call.path.as_os_str() == path.as_os_str()
-                && (call.get_age(now) >= STALL_THRESHOLD || !call.lane.has_own_threads())
+                && (call.get_age(now) >= CALL_STALL_THRESHOLD || !call.limiter.has_own_threads())
         })
     }
 
-    /// Frees the slots of the calls of `lane` that delay others without loading the device. Returns
+    /// Frees the slots of the calls of `limiter` that delay others without loading the device. Returns
     /// whether its whole file system is blocked: the calls on many files are, and none returns. An
     /// operation that has waited since `started_at` first gets its own attempt if a thread is free.
-    fn inspect_lane(&self, lane: &Arc<Lane>, started_at: Instant) -> bool {
+    fn inspect_limiter(&self, limiter: &Arc<CallLimiter>, started_at: Instant) -> bool {
         let (mut table, now) = (self.0.lock(), Instant::now());
         let has_shared_threads = table.calls.len() + SLOT_COUNT as usize <= *SHARED_THREAD_COUNT;
         let calls = table.calls.values_mut();
-        let mut calls: Vec<_> = calls.filter(|call| Arc::ptr_eq(&call.lane, lane)).collect();
-        let idle_duration = now.saturating_duration_since(*lane.returned_at.lock());
+        let mut calls: Vec<_> = calls
+            .filter(|call| Arc::ptr_eq(&call.limiter, limiter))
+            .collect();
+        let idle_duration = now.saturating_duration_since(*limiter.returned_at.lock());
         // More concurrent calls would only delay those of a device that is slow.
-        let is_stalled = idle_duration >= STALL_THRESHOLD
+        let is_stalled = idle_duration >= CALL_STALL_THRESHOLD
             && calls
                 .iter()
-                .all(|call| call.get_age(now) >= STALL_THRESHOLD);
+                .all(|call| call.get_age(now) >= CALL_STALL_THRESHOLD);
         let mut blocked_paths = Vec::new();
         let has_many_blocked_files = calls.iter_mut().any(|call| {
             if call.is_blocked(now) && !blocked_paths.contains(&call.path) {
@@ -419,7 +421,7 @@ impl Calls {
             blocked_paths.len() >= MIN_BLOCKED_FILE_COUNT
         });
         let has_free_threads =
-            lane.has_own_threads() || has_many_blocked_files && has_shared_threads;
+            limiter.has_own_threads() || has_many_blocked_files && has_shared_threads;
         for call in &mut calls {
             if has_free_threads && (is_stalled || call.is_blocked(now)) {
                 call.slots = None;
@@ -427,7 +429,7 @@ impl Calls {
         }
         idle_duration >= BLOCKED_READ_THRESHOLD
             && has_many_blocked_files
-            && (lane.slots.available_permits() == 0 && !has_free_threads
+            && (limiter.slots.available_permits() == 0 && !has_free_threads
                 || now >= started_at + BLOCKED_READ_THRESHOLD)
     }
 }
@@ -495,17 +497,17 @@ mod tests {
 
     #[tokio::test]
     async fn call_without_a_thread_does_not_make_its_file_blocked() {
-        let (calls, lane, path) = (
+        let (calls, limiter, path) = (
             Calls::new(DISK_TIMEOUT),
             Arc::default(),
             Arc::from(Path::new("a")),
         );
-        let _call = calls.register_call(&lane, &path, None);
+        let _call = calls.register_call(&limiter, &path, None);
         for call in calls.0.lock().calls.values_mut() {
-            call.excused_at -= THREAD_START_TIMEOUT;
+            call.timeout_start -= THREAD_START_TIMEOUT;
             assert!(!call.is_blocked(Instant::now() + 2 * THREAD_START_TIMEOUT));
         }
-        let wait = calls.wait_unless_blocked(&lane, &path, std::future::pending::<()>());
+        let wait = calls.wait_unless_blocked(&limiter, &path, std::future::pending::<()>());
         assert_eq!(wait.await, Err(Absence::Untested));
     }
 
@@ -516,25 +518,29 @@ mod tests {
         let mut guards = Vec::from_iter((0..2 * SLOT_COUNT).map(register));
         for (&id, call) in &mut calls.0.lock().calls {
             call.registered_at -= BLOCKED_READ_THRESHOLD * if id == 1 { 4 } else { 2 };
-            call.excused_at = call.registered_at;
+            call.timeout_start = call.registered_at;
         }
 
         drop(guards.remove(1));
 
         for (&id, call) in &calls.0.lock().calls {
-            assert_eq!(call.excused_at > call.registered_at, id != 1, "call {id}");
+            assert_eq!(
+                call.timeout_start > call.registered_at,
+                id != 1,
+                "call {id}"
+            );
         }
     }
 
     #[tokio::test]
     #[expect(clippy::await_holding_lock, reason = "the lock blocks the calls")]
     async fn only_a_file_whose_call_does_not_return_is_blocked() {
-        let (calls, lane) = (Calls::new(DISK_TIMEOUT), Arc::default());
+        let (calls, limiter) = (Calls::new(DISK_TIMEOUT), Arc::default());
         let (gate, started_count) = (Arc::new(RwLock::new(())), Arc::new(AtomicUsize::new(0)));
         let [blocked, healthy] = ["blocked", "healthy"].map(|name| Arc::from(Path::new(name)));
         let read_blocked = || {
             let (gate, started_count) = (gate.clone(), started_count.clone());
-            calls.run_call(&lane, &blocked, move || {
+            calls.run_call(&limiter, &blocked, move || {
                 started_count.fetch_add(1, Ordering::Relaxed);
                 drop(gate.read());
             })
@@ -542,7 +548,7 @@ mod tests {
         let closed_gate = gate.write();
         let blocked_reads = join_all((0..100).map(|_| read_blocked()));
         let (results, healthy_result) =
-            tokio::join!(blocked_reads, calls.run_call(&lane, &healthy, || 7));
+            tokio::join!(blocked_reads, calls.run_call(&limiter, &healthy, || 7));
         assert_eq!(healthy_result, Ok(7));
         assert!(results.iter().all(Result::is_err));
         assert_eq!(read_blocked().await, Err(Absence::Blocked));

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::calls::{Calls, Lane, SLOT_COUNT, STALL_THRESHOLD};
+use super::calls::{CALL_STALL_THRESHOLD, CallLimiter, Calls, SLOT_COUNT};
 use super::depth::DepthTuner;
 use super::elevator::{Elevator, Span};
 
@@ -27,7 +27,7 @@ struct Waiter {
 struct DeviceState {
     store: Arc<HolderStore>,
     calls: Calls,
-    lane: Arc<Lane>,
+    limiter: Arc<CallLimiter>,
     elevator: Mutex<Elevator<Waiter>>,
     tuner: Mutex<DepthTuner>,
     change: Notify,
@@ -47,7 +47,7 @@ impl Device {
         let state = Arc::new(DeviceState {
             store,
             calls,
-            lane: Arc::default(),
+            limiter: Arc::default(),
             elevator: Mutex::new(Elevator::new()),
             tuner: Mutex::new(DepthTuner::new()),
             change: Notify::new(),
@@ -88,7 +88,7 @@ impl Device {
             let _ = completed.await;
             Ok(())
         };
-        (state.calls.wait_unless_blocked(&state.lane, &path, read)).await?
+        (state.calls.wait_unless_blocked(&state.limiter, &path, read)).await?
     }
 }
 
@@ -96,18 +96,18 @@ impl DeviceState {
     async fn start_spans(self: Arc<Self>) {
         loop {
             let depth = self.tuner.lock().get_depth();
-            let slots = self.lane.acquire_slots(SLOT_COUNT / depth).await;
+            let slots = self.limiter.acquire_slots(SLOT_COUNT / depth).await;
             if let Some((span, source)) = self.select_span() {
                 let (state, path) = (self.clone(), source.file.path().clone());
                 let read = move || state.read_span(&source, &span);
-                self.calls.start_call(&self.lane, &path, slots, read);
+                self.calls.start_call(&self.limiter, &path, slots, read);
                 continue;
             }
             drop(slots);
             if self.elevator.lock().is_empty() {
                 self.change.notified().await;
             } else {
-                let _ = timeout(STALL_THRESHOLD, self.change.notified()).await;
+                let _ = timeout(CALL_STALL_THRESHOLD, self.change.notified()).await;
             }
         }
     }

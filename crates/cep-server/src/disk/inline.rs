@@ -11,11 +11,11 @@ use cep_session::resume_panic;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::calls::{Calls, Lane, STALL_THRESHOLD};
+use super::calls::{CALL_STALL_THRESHOLD, CallLimiter, Calls};
 
 pub(super) struct InlineReader {
     calls: Calls,
-    lane: Arc<Lane>,
+    limiter: Arc<CallLimiter>,
     threads: Arc<Semaphore>,
 }
 
@@ -32,7 +32,7 @@ impl InlineReader {
         }
         Self {
             calls,
-            lane: Arc::default(),
+            limiter: Arc::default(),
             threads,
         }
     }
@@ -43,17 +43,17 @@ impl InlineReader {
         path: &Arc<Path>,
         read: impl FnOnce() -> Option<T> + Send + 'static,
     ) -> Result<Option<T>, Absence> {
-        let (calls, lane) = (self.calls.clone(), self.lane.clone());
+        let (calls, limiter) = (self.calls.clone(), self.limiter.clone());
         let (threads, file) = (self.threads.clone(), path.clone());
         let task = tokio::spawn(async move {
             let thread = threads.try_acquire_owned().ok();
             let thread = thread.filter(|_| !calls.is_stalled(&file))?;
-            let (call, _thread) = (calls.register_call(&lane, &file, None), thread);
+            let (call, _thread) = (calls.register_call(&limiter, &file, None), thread);
             call.observe_reads(read)
         });
         let result = self
             .calls
-            .wait_unless_blocked(&self.lane, path, task)
+            .wait_unless_blocked(&self.limiter, path, task)
             .await?;
         Ok(resume_panic(result).await)
     }
@@ -66,7 +66,7 @@ fn wake_runtime(runtime: &Handle, threads: &Weak<Semaphore>, thread_count: usize
         if free_count < thread_count {
             runtime.spawn(async {});
         }
-        std::thread::sleep(STALL_THRESHOLD);
+        std::thread::sleep(CALL_STALL_THRESHOLD);
     }
 }
 

@@ -35,7 +35,7 @@ use tokio::time::timeout;
 use super::response::Response;
 use super::send_queue::SendQueue;
 use absences::AbsenceService;
-use calls::{Calls, Lane, STALL_THRESHOLD};
+use calls::{CALL_STALL_THRESHOLD, CallLimiter, Calls};
 use device::Device;
 use inline::InlineReader;
 use mounts::Mounts;
@@ -59,9 +59,9 @@ type BlockResult = (BlockOutcome, Vec<u8>);
 #[derive(Default)]
 struct FileSystem {
     /// For the calls that may open a file.
-    lane: Arc<Lane>,
+    limiter: Arc<CallLimiter>,
     /// For the calls of tests, which wait behind no others.
-    test_lane: Arc<Lane>,
+    test_limiter: Arc<CallLimiter>,
     search: Arc<Search>,
 }
 
@@ -72,7 +72,7 @@ pub(super) struct DiskSource {
     inline_reader: InlineReader,
     mounts: Mutex<FxHashMap<VersionId, Arc<Mounts<FileSystem>>>>,
     /// For the reads of bytes outside the page cache. A cached read says nothing about the device.
-    uncached_lanes: Mutex<FxHashMap<(VersionId, u64), Arc<Lane>>>,
+    uncached_limiters: Mutex<FxHashMap<(VersionId, u64), Arc<CallLimiter>>>,
     /// When a block of each version last failed its proof.
     damaged_at: Mutex<FxHashMap<VersionId, Instant>>,
     devices: Mutex<FxHashMap<u64, Arc<Device>>>,
@@ -87,7 +87,7 @@ impl DiskSource {
             inline_reader: InlineReader::start(calls.clone()),
             calls,
             mounts: Mutex::default(),
-            uncached_lanes: Mutex::default(),
+            uncached_limiters: Mutex::default(),
             damaged_at: Mutex::default(),
             devices: Mutex::default(),
         })
@@ -147,7 +147,7 @@ impl DiskSource {
         alignment: u64,
     ) -> bool {
         if let Ok(path) = self.store.get_block_path(version, &block) {
-            let (store, lane) = (self.store.clone(), self.get_lane(version, &path));
+            let (store, limiter) = (self.store.clone(), self.get_limiter(version, &path));
             let find_damage = move || {
                 let is_damaged = store.has_invalid_proof(version, &block);
                 if is_damaged {
@@ -160,7 +160,7 @@ impl DiskSource {
                 }
                 is_damaged
             };
-            if self.calls.run_call(&lane, &path, find_damage).await == Ok(true) {
+            if self.calls.run_call(&limiter, &path, find_damage).await == Ok(true) {
                 self.damaged_at.lock().insert(version, Instant::now());
                 return true;
             }
@@ -169,7 +169,7 @@ impl DiskSource {
     }
 
     /// Reads the first blocks of a pull of many small files on one thread, which is much cheaper
-    /// than a call for each. It skips uncached blocks, and ends after [`STALL_THRESHOLD`].
+    /// than a call for each. It skips uncached blocks, and ends after [`CALL_STALL_THRESHOLD`].
     async fn read_cached_blocks(&self, pull: &Arc<Pull>) -> Vec<Option<BlockResult>> {
         if pull.blocks.len() < MIN_BATCH_BLOCK_COUNT || pull.is_test {
             return Vec::new();
@@ -178,16 +178,17 @@ impl DiskSource {
             return Vec::new();
         };
         let (store, calls, pull) = (self.store.clone(), self.calls.clone(), pull.clone());
-        let (lane, (sender, results)) = (self.get_lane(pull.version, &first_path), mpsc::channel());
+        let (limiter, (sender, results)) =
+            (self.get_limiter(pull.version, &first_path), mpsc::channel());
         let batch = async move {
-            let _slot = lane.acquire_slots(1).await;
+            let _slot = limiter.acquire_slots(1).await;
             let read_block = move |block: &BlockRequest, version| {
                 let location = store.locate_block(version, block).ok()?;
                 let path = Arc::from(location.path());
                 if calls.is_stalled(&path) || store.get_file_absence(&path).is_some() {
                     return None;
                 }
-                let (call, mut payload) = (calls.register_call(&lane, &path, None), Vec::new());
+                let (call, mut payload) = (calls.register_call(&limiter, &path, None), Vec::new());
                 let outcome = call.observe_reads(|| {
                     store.try_read_located_block(location, block, ReadMode::Batched, &mut payload)
                 });
@@ -199,7 +200,7 @@ impl DiskSource {
             })
             .await;
         };
-        let _ = timeout(STALL_THRESHOLD, batch).await;
+        let _ = timeout(CALL_STALL_THRESHOLD, batch).await;
         results.try_iter().collect()
     }
 
@@ -257,30 +258,30 @@ impl DiskSource {
         {
             let (store, version) = (self.store.clone(), pull.version);
             let read = move || store.read_block(version, &block, &mut Vec::new());
-            let lane = self.get_lane(version, &path);
-            if self.calls.run_call(&lane, &path, read).await.is_err() {
+            let limiter = self.get_limiter(version, &path);
+            if self.calls.run_call(&limiter, &path, read).await.is_err() {
                 self.store
                     .set_blocked_files(self.calls.list_blocked_files());
             }
         }
         let (mounts, block) = (self.get_mounts(pull.version), &pull.blocks[index]);
         let file_system = mounts.find_mount(&path);
-        let lane = if pull.is_test {
-            &file_system.test_lane
+        let limiter = if pull.is_test {
+            &file_system.test_limiter
         } else {
-            &file_system.lane
+            &file_system.limiter
         };
         if self.store.get_file_absence(&path) == Some(Absence::Untested)
             && let Some(sample) = self.store.get_block_sample(pull.version, block)
         {
             self.calls
-                .run_call(lane, &path, move || sample.read_uncached())
+                .run_call(limiter, &path, move || sample.read_uncached())
                 .await?;
             self.calls.set_untested([&path], false);
         }
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_or_locate(&store, &request, index);
-        let mut cached_read = pin!(self.calls.run_call(lane, &path, read));
+        let mut cached_read = pin!(self.calls.run_call(limiter, &path, read));
         let mut busy = None;
         let result = match timeout(MAX_CACHED_READ_DURATION, &mut cached_read).await {
             Ok(result) => result,
@@ -295,25 +296,29 @@ impl DiskSource {
         };
         let _busy = busy.unwrap_or_else(|| queue.count_as_busy());
         let read_ahead = uncached.source.get_positions(pull.get_read_ahead(block));
-        let lane = if pull.is_test {
-            lane.clone()
+        let limiter = if pull.is_test {
+            limiter.clone()
         } else if needs_queue(&uncached, read_ahead.clone()) {
             let device = self.get_device(uncached.source.file.device());
             device
                 .fetch_block(pull.get_queue_share(), uncached, read_ahead)
                 .await?;
-            lane.clone()
+            limiter.clone()
         } else {
             let key = (pull.version, uncached.source.file.device());
-            self.uncached_lanes.lock().entry(key).or_default().clone()
+            self.uncached_limiters
+                .lock()
+                .entry(key)
+                .or_default()
+                .clone()
         };
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_blocking(&store, &request, index);
-        self.calls.run_call(&lane, &path, read).await
+        self.calls.run_call(&limiter, &path, read).await
     }
 
-    fn get_lane(&self, version: VersionId, path: &Path) -> Arc<Lane> {
-        self.get_mounts(version).find_mount(path).lane.clone()
+    fn get_limiter(&self, version: VersionId, path: &Path) -> Arc<CallLimiter> {
+        self.get_mounts(version).find_mount(path).limiter.clone()
     }
 
     fn get_mounts(&self, version: VersionId) -> Arc<Mounts<FileSystem>> {
@@ -323,7 +328,7 @@ impl DiskSource {
         if mounts.len() == mounts.capacity() && !mounts.contains_key(&version) {
             let is_held = |version| self.store.get_cell_shift(version).is_some();
             mounts.retain(|&version, _| is_held(version));
-            (self.uncached_lanes.lock()).retain(|&(version, _), _| is_held(version));
+            (self.uncached_limiters.lock()).retain(|&(version, _), _| is_held(version));
             (self.damaged_at.lock()).retain(|&version, _| is_held(version));
         }
         mounts.entry(version).or_insert_with(read_table).clone()

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::calls::{Calls, Lane, STALL_THRESHOLD, StalledRead};
+use super::calls::{CALL_STALL_THRESHOLD, CallLimiter, Calls, StalledRead};
 
 const BRANCHING_FACTOR: usize = 16;
 /// A round ends when no read in it or ahead of it has returned for this long. It is also the pause between searches.
@@ -55,7 +55,7 @@ impl Round {
 /// The searches of one file system of a version, of which one runs at a time.
 #[derive(Default)]
 pub(super) struct Search {
-    lane: Arc<Lane>,
+    limiter: Arc<CallLimiter>,
     state: Mutex<SearchState>,
 }
 
@@ -125,10 +125,10 @@ impl Search {
         contains_file: impl Fn(&Path) -> bool,
         read_file: impl Fn(&FileSample) + Clone + Send + 'static,
     ) {
-        let is_blocked = || calls.has_blocked_call(origin, &self.lane);
+        let is_blocked = || calls.has_blocked_call(origin, &self.limiter);
         let (mut round_size, mut untested_paths) = (BRANCHING_FACTOR, Vec::new());
         while round_size > 0 && !files.is_empty() && is_blocked() {
-            let thread_count = calls.count_free_threads(&self.lane);
+            let thread_count = calls.count_free_threads(&self.limiter);
             let has_threads = thread_count >= BRANCHING_FACTOR;
             let earlier_reads = calls.list_stalled_reads(&contains_file);
             let reads: FuturesUnordered<_> = std::iter::from_fn(|| files.pop_front())
@@ -191,7 +191,7 @@ impl Search {
         read_file: impl FnOnce(&FileSample) + Send + 'static,
     ) -> JoinHandle<()> {
         let (call, calls) = (
-            calls.register_call(&self.lane, &file.path, None),
+            calls.register_call(&self.limiter, &file.path, None),
             calls.clone(),
         );
         tokio::task::spawn_blocking(move || {
@@ -204,7 +204,7 @@ impl Search {
 async fn wait_while(predicate: impl Fn() -> bool, max_duration: Duration) {
     let started_at = Instant::now();
     while predicate() && started_at.elapsed() < max_duration {
-        sleep(STALL_THRESHOLD).await;
+        sleep(CALL_STALL_THRESHOLD).await;
     }
 }
 
@@ -288,7 +288,7 @@ mod tests {
         let files = order_files(files.collect(), &origin);
         let mut search =
             std::pin::pin!(search.read_files(&calls, &origin, files, |_| true, read_file));
-        while timeout(STALL_THRESHOLD, &mut search).await.is_err() {
+        while timeout(CALL_STALL_THRESHOLD, &mut search).await.is_err() {
             listed_count = listed_count.max(count_listed());
         }
         assert_eq!(count_listed(), 0);

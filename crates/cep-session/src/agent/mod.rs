@@ -9,7 +9,6 @@ mod start;
 
 use std::io;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +20,7 @@ use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 
+pub use crate::options::AgentMode;
 use crate::{PeerOptions, Stopwatch};
 pub use start::set_agent_command;
 
@@ -40,29 +40,6 @@ const CONNECT_INTERVAL: Duration = Duration::from_millis(5);
 
 pub type AgentReader = FrameReader<OwnedReadHalf>;
 pub type AgentWriter = FrameWriter<OwnedWriteHalf>;
-
-/// Whether a client uses an agent: the value of `CEP_AGENT`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum AgentMode {
-    /// If one is running.
-    #[default]
-    Use,
-    /// It starts one if none is running.
-    Start,
-    Off,
-}
-
-impl FromStr for AgentMode {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text {
-            "start" => Ok(Self::Start),
-            "off" => Ok(Self::Off),
-            _ => Err("expected start, off or nothing"),
-        }
-    }
-}
 
 /// What a connection to an agent is for.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

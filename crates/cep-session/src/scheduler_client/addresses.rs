@@ -11,17 +11,17 @@ use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use cep_messages::session::Leadership;
+use cep_messages::session::{IDLE_TIMEOUT, Leadership, MAX_FRAME_BYTES};
 use cep_transport::tunnel::open_tunnel;
-use cep_transport::{Connection, Endpoint, Error, SchedulerAddress, open_socket};
+use cep_transport::{Connection, Endpoint, Error, SchedulerAddress, Service, open_socket};
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
 use parking_lot::Mutex;
+use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::epoch::KnownEpoch;
-use super::link::start_session_tls;
 
 /// How long an address is tried before the next. A replaced replica may still answer for a moment.
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(200);
@@ -266,6 +266,17 @@ fn list_addresses(replica: &SchedulerAddress, announcements: &[Leadership]) -> V
         }
     }
     addresses
+}
+
+/// Opens a session connection on `socket`.
+pub(super) async fn start_session_tls(
+    endpoint: &Endpoint,
+    socket: TcpStream,
+) -> Result<Connection, Error> {
+    let connect = endpoint.start_tls(socket, Service::Session, MAX_FRAME_BYTES);
+    timeout(IDLE_TIMEOUT, connect)
+        .await
+        .unwrap_or(Err(Error::Idle(IDLE_TIMEOUT)))
 }
 
 #[cfg(test)]

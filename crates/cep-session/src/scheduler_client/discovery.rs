@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_messages::epoch::Epoch;
 use cep_messages::session::Leadership;
 use cep_transport::SchedulerAddress;
 use tokio::sync::{mpsc, watch};
@@ -11,55 +10,12 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::addresses::ReplicaAddresses;
+use super::leader_view::{LeaderLink, LeaderView};
 use super::link::{Link, run_link};
 use super::locator::{Announcement, Locator};
 use super::proxy::follow_agent;
 use crate::Error;
 use crate::agent::Agent;
-
-/// A link to the serving leader of one term.
-pub(super) struct LeaderLink {
-    pub link: Arc<Link>,
-    pub epoch: Epoch,
-    pub term: u64,
-    pub found_at: Instant,
-}
-
-impl LeaderLink {
-    pub fn new(link: Arc<Link>, epoch: Epoch, term: u64) -> Self {
-        let found_at = Instant::now();
-        Self {
-            link,
-            epoch,
-            term,
-            found_at,
-        }
-    }
-}
-
-/// What the client currently knows about the leader.
-#[derive(Default)]
-pub(super) struct LeaderView {
-    pub leader: Option<Arc<LeaderLink>>,
-    /// The open links, the leader's included.
-    pub links: Vec<Arc<Link>>,
-    /// Set while the replicas refuse this client for a reason that a retry cannot fix.
-    rejection: Option<Error>,
-    /// Whether the credential is expired or revoked, or the search has ended.
-    pub is_rejection_final: bool,
-    /// The state of each replica that was tried, for error messages.
-    pub description: String,
-}
-
-impl LeaderView {
-    /// Returns the leader or the rejection, or `None` while the search goes on.
-    pub(super) fn get_result(&self) -> Option<Result<Arc<LeaderLink>, Error>> {
-        self.leader
-            .clone()
-            .map(Ok)
-            .or_else(|| self.rejection.clone().map(Err))
-    }
-}
 
 /// Ends all calls and sessions if the task is dropped with its runtime, while another runtime still
 /// uses the client.

@@ -1,24 +1,13 @@
-//! The latest cluster epoch that a client has seen, and its copy in a directory.
+//! The latest cluster epoch that a client has seen.
 //!
 //! After `cep recover`, a majority of former scheduler machines may still run, and acknowledge what the
 //! cluster will never know. A client that has seen a leader of the new epoch refuses them.
 
 use std::io;
-use std::path::{Path, PathBuf};
 
 use cep_messages::epoch::{Epoch, EpochRefusal};
 use cep_messages::session::Leadership;
-use cep_store::checksummed_record::{append_record, parse_record};
-use cep_store::files::{ignore_not_found, replace_file};
 use tokio::sync::watch;
-use tokio_util::task::AbortOnDropHandle;
-
-use super::SchedulerClient;
-use crate::save_changes;
-
-/// The name of the file in a node's data directory and in a download's state directory.
-const FILE_NAME: &str = "cluster-epoch";
-const FORMAT_VERSION: u8 = 1;
 
 /// Shared by the clients that descend from one configuration.
 #[derive(Default)]
@@ -29,8 +18,12 @@ impl KnownEpoch {
         *self.0.borrow()
     }
 
+    pub fn subscribe(&self) -> watch::Receiver<Epoch> {
+        self.0.subscribe()
+    }
+
     /// Adopts `epoch` if it is later.
-    fn raise(&self, epoch: Epoch) {
+    pub(super) fn raise(&self, epoch: Epoch) {
         self.0.send_if_modified(|known| {
             let is_later = known.number < epoch.number;
             if is_later {
@@ -75,63 +68,5 @@ impl KnownEpoch {
                 Ok(()) = epoch.changed() => {}
             }
         }
-    }
-}
-
-/// The file in which a node or a download keeps the epoch of its client across restarts.
-#[derive(Clone)]
-pub struct EpochFile {
-    client: SchedulerClient,
-    path: PathBuf,
-}
-
-impl EpochFile {
-    pub fn new(client: &SchedulerClient, directory: &Path) -> Self {
-        Self {
-            client: client.clone(),
-            path: directory.join(FILE_NAME),
-        }
-    }
-
-    /// Makes the client refuse the schedulers that precede the stored epoch. Blocks.
-    pub fn load(&self) {
-        match self.read_epoch() {
-            Ok(epoch) => self.client.addresses.known_epoch().raise(epoch),
-            Err(error) => tracing::warn!("ignoring the cluster epoch in {:?}: {error}", self.path),
-        }
-    }
-
-    /// Durably stores the client's epoch, if the file has an earlier one. Blocks.
-    pub fn save(&self) -> io::Result<()> {
-        let epoch = self.client.addresses.known_epoch().get();
-        if epoch.number == 0 || epoch.number <= self.read_epoch().unwrap_or_default().number {
-            return Ok(());
-        }
-        let body = cep_messages::encode(&(self.client.endpoint().get_authority(), epoch));
-        let mut record = Vec::new();
-        append_record(&mut record, &[&[FORMAT_VERSION], &body]);
-        replace_file(&self.path, |file| io::Write::write_all(file, &record)).map(drop)
-    }
-
-    /// Stores the client's epoch, and each later one, until the result is dropped.
-    pub fn start_saving(self) -> AbortOnDropHandle<()> {
-        let mut changes = self.client.addresses.known_epoch().0.subscribe();
-        if changes.borrow().number > 0 {
-            changes.mark_changed();
-        }
-        save_changes(changes, "the cluster epoch", move |_| self.save())
-    }
-
-    /// Returns the first epoch if there is no file, or if it belongs to another cluster.
-    fn read_epoch(&self) -> io::Result<Epoch> {
-        let Some(bytes) = ignore_not_found(std::fs::read(&self.path))? else {
-            return Ok(Epoch::default());
-        };
-        let body = parse_record(&bytes).and_then(|body| body.strip_prefix(&[FORMAT_VERSION]));
-        let body = body.ok_or_else(|| io::Error::other("it is damaged, or has another format"))?;
-        let (authority, epoch): (Vec<u8>, _) =
-            cep_messages::decode(body).map_err(io::Error::other)?;
-        let is_own = authority == self.client.endpoint().get_authority();
-        Ok(if is_own { epoch } else { Epoch::default() })
     }
 }

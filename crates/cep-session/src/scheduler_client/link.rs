@@ -8,13 +8,12 @@ use std::time::Duration;
 use cep_messages::liveness::{LivenessReply, PATH_TIMEOUT};
 use cep_messages::session::{
     Call, CallError, CallId, FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership,
-    MAX_CALL_WEIGHT, MAX_FRAME_BYTES, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
+    MAX_CALL_WEIGHT, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
     STANDBY_HEARTBEAT_INTERVAL, SessionKey, ToScheduler,
 };
-use cep_transport::{Connection, Endpoint, Error, FrameReader, Service, write_with_heartbeats};
+use cep_transport::{Endpoint, Error, FrameReader, write_with_heartbeats};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -257,17 +256,6 @@ impl Link {
             _ => {}
         }
     }
-}
-
-/// Opens a session connection on `socket`.
-pub(super) async fn start_session_tls(
-    endpoint: &Endpoint,
-    socket: TcpStream,
-) -> Result<Connection, Error> {
-    let connect = endpoint.start_tls(socket, Service::Session, MAX_FRAME_BYTES);
-    timeout(IDLE_TIMEOUT, connect)
-        .await
-        .unwrap_or(Err(Error::Idle(IDLE_TIMEOUT)))
 }
 
 /// Runs a link to the replica `index` until it fails. The first message of a replica is its leadership.

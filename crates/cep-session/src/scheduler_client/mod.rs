@@ -7,10 +7,13 @@ mod addresses;
 mod admin;
 mod discovery;
 mod epoch;
+mod epoch_file;
+mod leader_view;
 mod link;
 mod liveness;
 mod locator;
 mod proxy;
+mod proxy_server;
 mod session;
 
 use std::collections::HashMap;
@@ -21,7 +24,7 @@ use std::time::Duration;
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::{Hash, Location, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
-use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Registration, Reply};
+use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Reply};
 use cep_transport::{Config, Endpoint, SchedulerAddress};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -29,14 +32,14 @@ use tokio::time::sleep;
 
 use addresses::ReplicaAddresses;
 pub use admin::{ClusterStatus, ReplicaEntry, get_cluster_status};
-use discovery::{LeaderLink, LeaderView};
-pub use epoch::EpochFile;
+pub use epoch_file::EpochFile;
 pub use liveness::LivenessWatcher;
 pub use session::{Session, SessionEnd, SessionEvent};
 
 use crate::agent::Agent;
 use crate::stopwatch::Stopwatch;
 use crate::{Error, ErrorKind};
+use leader_view::{LeaderLink, LeaderView};
 
 /// A call fails once it has waited this long, in total, for a leader that accepts it.
 pub const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
@@ -228,11 +231,6 @@ impl SchedulerClient {
     pub fn has_leader(&self) -> bool {
         (self.view.borrow().leader.as_ref())
             .is_some_and(|leader| leader.link.last_received().elapsed() < LEASE_TIMEOUT)
-    }
-
-    /// Opens a session. All sessions of this client and its clones share their connections.
-    pub fn open_session(&self, registration: Registration) -> Session {
-        Session::open(self.clone(), registration)
     }
 
     /// Returns the error for an operation that no leader has answered within `limit`.

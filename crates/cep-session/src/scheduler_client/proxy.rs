@@ -8,23 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_messages::epoch::Epoch;
-use cep_messages::session::{CallError, FromScheduler, Leadership, ToScheduler};
+use cep_messages::session::{FromScheduler, Leadership};
 use cep_transport::{Error, FrameWriter};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWrite;
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, interval_at};
+use tokio::time::Instant;
 
-use super::SchedulerClient;
 use super::addresses::ReplicaAddresses;
-use super::discovery::{LeaderLink, LeaderView};
-use super::link::{Channel, Link, Route, UNAWAITED_CALL_ID};
-use crate::agent::{AGENT_HEARTBEAT_INTERVAL, Agent, AgentReader, AgentService, AgentWriter};
+use super::leader_view::{LeaderLink, LeaderView};
+use super::link::Link;
+use crate::agent::{Agent, AgentService};
 
-/// The limit of the calls of one task that an agent executes at a time.
-const MAX_CALL_COUNT: usize = 1024;
 /// The limit of the consecutive connections on which no agent has sent anything.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
@@ -39,9 +34,9 @@ pub(super) enum FromProxy {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ProxiedLeader {
-    epoch: Epoch,
-    term: u64,
-    local_ip: IpAddr,
+    pub(super) epoch: Epoch,
+    pub(super) term: u64,
+    pub(super) local_ip: IpAddr,
 }
 
 /// Publishes the leaders of `agent` and of its successors in `view`, until the task must connect by itself.
@@ -126,100 +121,4 @@ async fn write_messages<T: Serialize>(
         writer.flush().await?;
     }
     Ok(())
-}
-
-impl SchedulerClient {
-    /// Forwards the calls and sessions of one task, until it closes the connection. They end with it.
-    pub async fn serve_task(
-        &self,
-        mut reader: AgentReader,
-        mut writer: AgentWriter,
-    ) -> Result<(), Error> {
-        let (mut view, mut leader) = (self.view.clone(), None::<Arc<LeaderLink>>);
-        let (sender, mut notices) = mpsc::unbounded_channel();
-        let (mut channels, mut calls) = (FxHashMap::<_, Channel>::default(), JoinSet::new());
-        let mut cancellable_calls = FxHashMap::default();
-        let start = crate::get_next_tick();
-        let mut heartbeats = interval_at(start, AGENT_HEARTBEAT_INTERVAL);
-        heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
-        view.mark_changed();
-        loop {
-            let message = tokio::select! {
-                biased;
-                Ok(()) = view.changed() => {
-                    let view = view.borrow_and_update();
-                    if leader.as_ref().zip(view.leader.as_ref()).is_some_and(|(old, new)| Arc::ptr_eq(old, new)) {
-                        continue;
-                    }
-                    channels.clear();
-                    leader.clone_from(&view.leader);
-                    FromProxy::Leader(leader.as_deref().map(describe_leader).ok_or_else(|| view.description.clone()))
-                }
-                Some(message) = notices.recv() => FromProxy::Forwarded(message),
-                Some(reply) = calls.join_next() => match reply {
-                    Ok((id, result)) => {
-                        cancellable_calls.remove(&id);
-                        FromProxy::Forwarded(FromScheduler::Reply { id, result })
-                    }
-                    Err(_) => continue,
-                },
-                _ = heartbeats.tick() => FromProxy::Heartbeat(
-                    leader.as_ref().map_or(Duration::MAX, |leader| leader.link.last_received().elapsed()),
-                ),
-                message = reader.read(), if calls.len() < MAX_CALL_COUNT => {
-                    let link = leader.as_ref().map(|leader| leader.link.clone());
-                    match (message?, link) {
-                        (ToScheduler::Call { id: UNAWAITED_CALL_ID, call }, Some(link)) => {
-                            link.send(ToScheduler::Call { id: UNAWAITED_CALL_ID, call });
-                        }
-                        (ToScheduler::Call { id, call }, Some(link)) if call.get_attached_subject().is_some() => {
-                            let open = || link.open_channel(Route::Task(id, sender.clone()));
-                            let id = channels.entry(id).or_insert_with(open).key;
-                            link.send(ToScheduler::Call { id, call });
-                        }
-                        (ToScheduler::Call { id, call }, link) => {
-                            let is_cancellable = call.is_cancellable();
-                            let task = calls.spawn(async move {
-                                match link {
-                                    Some(link) => (id, link.call(call).await),
-                                    None => (id, Err(CallError::Retry("the agent has no leader".into()))),
-                                }
-                            });
-                            cancellable_calls.extend(is_cancellable.then_some((id, task)));
-                        }
-                        (ToScheduler::Report(key, report), _) => {
-                            if let Some(Channel { link, key }) = channels.get(&key) {
-                                link.send(ToScheduler::Report(*key, report));
-                            }
-                        }
-                        (ToScheduler::Close(key), _) => {
-                            channels.remove(&key);
-                            cancellable_calls.remove(&key).inspect(|task| task.abort());
-                        }
-                        _ => {}
-                    }
-                    continue;
-                }
-            };
-            writer.send(&message).await?;
-        }
-    }
-
-    /// Returns once the replicas have accepted the credential, or with the error if they refuse it.
-    pub async fn wait_for_acceptance(&self) -> Result<(), crate::Error> {
-        self.wait_for_view(LeaderView::get_result).await.map(drop)
-    }
-
-    /// Returns once the replicas refuse the credential, as when it is revoked or has expired.
-    pub async fn wait_for_rejection(&self) -> crate::Error {
-        self.wait_for_view(|view| view.get_result()?.err()).await
-    }
-}
-
-fn describe_leader(leader: &LeaderLink) -> ProxiedLeader {
-    ProxiedLeader {
-        epoch: leader.epoch,
-        term: leader.term,
-        local_ip: leader.link.local_ip(),
-    }
 }

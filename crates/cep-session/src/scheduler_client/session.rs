@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use super::discovery::LeaderLink;
+use super::leader_view::LeaderLink;
 use super::link::{Channel, Link, Route, SessionInput, UNAWAITED_CALL_ID};
 use super::{
     LEADER_TIMEOUT, MIN_RETRY_DELAY, SchedulerClient, check_call_size, describe_wrong_reply,
@@ -252,7 +252,7 @@ impl SessionTask {
     async fn run(mut self) {
         let Err(end) = self.follow_leaders().await;
         self.attached = None;
-        self.emit(SessionEvent::Ended(end));
+        self.emit_event(SessionEvent::Ended(end));
     }
 
     async fn follow_leaders(&mut self) -> Result<std::convert::Infallible, SessionEnd> {
@@ -316,13 +316,13 @@ impl SessionTask {
                     self.request_attachment(&channel);
                 }
                 (SessionInput::Notice(Notice::Worker(command)), true) => {
-                    self.emit(SessionEvent::Worker(command));
+                    self.emit_event(SessionEvent::Worker(command));
                 }
                 (SessionInput::Notice(Notice::Holder(command)), true) => {
-                    self.emit(SessionEvent::Holder(command));
+                    self.emit_event(SessionEvent::Holder(command));
                 }
                 (SessionInput::Notice(Notice::Cache(command)), true) => {
-                    self.emit(SessionEvent::Cache(command));
+                    self.emit_event(SessionEvent::Cache(command));
                 }
                 (SessionInput::Notice(Notice::Closed(reason)), true) => {
                     self.handle_closure(reason).await?;
@@ -387,7 +387,7 @@ impl SessionTask {
                 )),
             });
         }
-        self.emit(SessionEvent::Attached { peer });
+        self.emit_event(SessionEvent::Attached { peer });
         Ok(())
     }
 
@@ -418,12 +418,19 @@ impl SessionTask {
 
     fn detach(&mut self) {
         if self.attached.take().is_some() {
-            self.emit(SessionEvent::Detached);
+            self.emit_event(SessionEvent::Detached);
         }
     }
 
-    fn emit(&self, event: SessionEvent) {
+    fn emit_event(&self, event: SessionEvent) {
         // The receiver outlives this task, which is aborted when the session is dropped.
         let _ = self.events.send((event, self.attached.clone()));
+    }
+}
+
+impl SchedulerClient {
+    /// Opens a session. All sessions of this client and its clones share their connections.
+    pub fn open_session(&self, registration: Registration) -> Session {
+        Session::open(self.clone(), registration)
     }
 }

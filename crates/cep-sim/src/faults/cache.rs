@@ -3,7 +3,6 @@
 //! Every holder that serves a pull counts as a limit. A fill takes no time, and succeeds if a
 //! working holder is reachable. A cache serves no corrupt leaf, since it verifies what it reads.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cep_layout::{LEAF_BYTES, SegmentId};
@@ -11,37 +10,12 @@ use cep_messages::cache::{CacheCommand, CacheReport, CacheSize, Line, get_line_s
 use cep_messages::pull::BlockRequest;
 use cep_messages::session::{HolderReport, Report};
 
-use super::dataset::{Leaves, join_leaves};
+use super::cluster::VERSION;
+use super::dataset::join_leaves;
 use super::host::Store;
-use super::network::{HostId, ProcessId};
-use super::scheduler::VERSION;
+use super::ids::{HostId, ProcessId};
 use super::world::World;
 use super::{Counter, InjectedBug};
-
-/// The cache and the demand of one holder. It outlasts the holder's processes.
-#[derive(Default)]
-pub struct Cache {
-    pub store: Store,
-    /// Until when it stores nothing.
-    pub full_until: Duration,
-    lines: BTreeSet<Line>,
-    /// The lines and the idle time of its victim that the leader knows.
-    reported: (BTreeSet<Line>, Option<Duration>),
-    /// The published leaves that the holder has sent, and the lines that it has yet to report.
-    sent_leaves: Leaves,
-    sent_lines: BTreeSet<Line>,
-    repeated_lines: BTreeSet<Line>,
-}
-
-impl Cache {
-    pub fn evict_all(&mut self) {
-        (self.store, self.lines) = Default::default();
-    }
-
-    pub fn handle_attachment(&mut self) {
-        self.reported = Default::default();
-    }
-}
 
 impl World {
     pub fn handle_cache_command(&mut self, host: HostId, command: &CacheCommand) {

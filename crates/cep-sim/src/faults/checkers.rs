@@ -8,9 +8,10 @@ use cep_messages::admin::RequestState;
 use cep_messages::session::Outcome;
 use rangemap::RangeMap;
 
+use super::cluster::VERSION;
 use super::dataset::{Leaves, extend_to_groups, get_key_segment, get_segment_keys};
-use super::network::{Event, HostId, ProcessId};
-use super::scheduler::VERSION;
+use super::events::Event;
+use super::ids::{HostId, ProcessId};
 use super::world::World;
 use super::{Counter, Promise};
 

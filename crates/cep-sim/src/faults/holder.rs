@@ -9,10 +9,11 @@ use cep_messages::session::{
     HolderRegistration, HolderReport, Registration, Report, StageRegistration,
 };
 
+use super::cluster::VERSION;
 use super::dataset::{get_segment_keys, select_segment_leaves};
+use super::events::Timer;
 use super::host::get_address;
-use super::network::{HostId, ProcessId, Timer};
-use super::scheduler::VERSION;
+use super::ids::{HostId, ProcessId};
 use super::world::World;
 
 /// The interval at which a holder reports changes of its load and of its blocked reads.

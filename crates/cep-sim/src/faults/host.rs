@@ -1,19 +1,91 @@
 //! A machine of a holder or a worker: what outlasts its processes.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use cep_core::worker::PlannedPull;
+use cep_messages::cache::{Line, is_cache_peer};
 use cep_messages::dispatch::UploadLoad;
-use cep_messages::pull::BLOCKED_READ_THRESHOLD;
+use cep_messages::pull::{BLOCKED_READ_THRESHOLD, BlockRequest};
 use cep_messages::session::Outcome;
+use rand::Rng;
+use rand::rngs::SmallRng;
 
-use super::cache::Cache;
 use super::dataset::{Leaves, Query};
-use super::network::{HostId, ProcessId};
+use super::ids::{ConnectionId, HostId, ProcessId};
 use super::resources::Disk;
-use super::server::QueuedPull;
-use super::stream::StreamJob;
+use super::schedule::sample_log_uniform;
+
+/// The parameters of a worker that streams. Each of its runs starts at the first byte.
+#[derive(Clone)]
+pub struct StreamJob {
+    pub(super) window_bytes: u64,
+    pub(super) consumer_bytes_per_s: f64,
+    /// The period in which the consumer takes nothing.
+    pub blockage: Range<Duration>,
+}
+
+impl StreamJob {
+    pub fn generate(rng: &mut SmallRng, start_time: Duration) -> Self {
+        let blocked_at = start_time + Duration::from_secs_f64(rng.random_range(0.0..5.0));
+        let blocked_s = if rng.random() {
+            0.0
+        } else {
+            rng.random_range(0.0..70.0)
+        };
+        Self {
+            window_bytes: sample_log_uniform(rng, 3e4..3e5) as u64,
+            consumer_bytes_per_s: sample_log_uniform(rng, 2e4..1e8),
+            blockage: blocked_at..blocked_at + Duration::from_secs_f64(blocked_s),
+        }
+    }
+}
+
+/// A pull that has not been answered.
+pub struct QueuedPull {
+    pub connection: ConnectionId,
+    pub(super) pull: PlannedPull,
+    pub(super) blocks: Vec<BlockRequest>,
+    /// The worker or stage that serves it, or `None` for a holder's files or cache.
+    pub(super) relay: Option<ProcessId>,
+    pub(super) arrived_at: Duration,
+    pub(super) unassigned_since: Option<Duration>,
+    /// The time at which it stops waiting for the relay's own download.
+    pub(super) ready_at: Duration,
+}
+
+impl QueuedPull {
+    pub(super) fn is_cached(&self) -> bool {
+        self.relay.is_none() && self.pull.source.is_some_and(is_cache_peer)
+    }
+}
+
+/// The cache and the demand of one holder. It outlasts the holder's processes.
+#[derive(Default)]
+pub struct Cache {
+    pub store: Store,
+    /// Until when it stores nothing.
+    pub full_until: Duration,
+    pub(super) lines: BTreeSet<Line>,
+    /// The lines and the idle time of its victim that the leader knows.
+    pub(super) reported: (BTreeSet<Line>, Option<Duration>),
+    /// The published leaves that the holder has sent, and the lines that it has yet to report.
+    pub(super) sent_leaves: Leaves,
+    pub(super) sent_lines: BTreeSet<Line>,
+    pub(super) repeated_lines: BTreeSet<Line>,
+}
+
+impl Cache {
+    pub fn evict_all(&mut self) {
+        (self.store, self.lines) = Default::default();
+    }
+
+    pub fn handle_attachment(&mut self) {
+        self.reported = Default::default();
+    }
+}
 
 /// The leaves that a holder, worker or stage has stored.
 #[derive(Clone, Default)]

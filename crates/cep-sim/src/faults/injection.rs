@@ -8,11 +8,12 @@ use cep_messages::log::{Command, RequestCommand};
 use rand::Rng;
 
 use super::Counter;
+use super::cluster::{VERSION, create_version_name};
 use super::dataset::{Leaves, get_segment_keys, select_segment_leaves};
+use super::events::Event;
 use super::host::{Store, extend_period};
-use super::network::{Event, HostId, NEVER, ProcessId};
+use super::ids::{HostId, NEVER, ProcessId};
 use super::schedule::{DiskFault, Fault, FaultKind};
-use super::scheduler::{VERSION, create_version_name};
 use super::world::World;
 
 impl World {

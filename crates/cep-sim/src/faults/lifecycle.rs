@@ -7,12 +7,12 @@ use cep_layout::RequestId;
 use cep_messages::session::{Outcome, Registration, WorkerRegistration};
 use rangemap::RangeMap;
 
+use super::cluster::VERSION;
 use super::dataset::{Leaves, get_key_segment, get_segment_keys, select_segment_leaves};
+use super::events::Event;
 use super::host::{Job, get_address};
-use super::network::{Event, NEVER, ProcessId};
-use super::receiver::count_selected_bytes;
-use super::scheduler::VERSION;
-use super::stream::Consumer;
+use super::ids::{NEVER, ProcessId};
+use super::receiver_state::{Run, count_selected_bytes};
 use super::world::World;
 use super::{Counter, InjectedBug};
 
@@ -21,29 +21,6 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(450);
 const VERIFICATION_DURATION: Duration = Duration::from_millis(150);
 /// The delay before a cancelled or unavailable request is run again.
 const RERUN_DELAY: Duration = Duration::from_secs(1);
-
-/// The state of a worker's process.
-pub struct Run {
-    started_at: Duration,
-    pub acknowledged_at: Option<Duration>,
-    /// The resumed leaves that await verification, and the time of its next step.
-    unverified: Leaves,
-    next_verification_at: Duration,
-    next_sync_at: Duration,
-    /// Set for an ordered stream.
-    pub consumer: Option<Consumer>,
-    pub outcome: Option<Outcome>,
-    /// The end of lingering, once the outcome is confirmed.
-    exit_at: Duration,
-    /// The last time at which each leaf was held, or could have come from a relay.
-    pub supplied_at: RangeMap<u64, Duration>,
-}
-
-impl Run {
-    pub fn has_stopped_pulling(&self) -> bool {
-        self.outcome == Some(Outcome::Unavailable)
-    }
-}
 
 impl World {
     /// Starts a worker, which resumes from the journal of its host.

@@ -13,24 +13,12 @@ use cep_messages::pull::ProbeReply;
 use cep_messages::session::{FromScheduler, NO_SESSION, ToScheduler};
 
 use super::Overload;
+use super::cluster::Replica;
+use super::events::{Message, Timer};
 use super::host::find_host;
+use super::ids::{ConnectionId, HostId, ProcessId};
 use super::monitoring::find_node;
-use super::network::{ConnectionId, HostId, Message, ProcessId, Timer};
 use super::world::World;
-
-struct Replica {
-    heartbeats: HeartbeatTable,
-    /// The time of the last message on each session connection, and its holder.
-    leases: BTreeMap<ConnectionId, (Duration, Option<NodeId>)>,
-}
-
-#[derive(Default)]
-pub struct Liveness {
-    replicas: BTreeMap<ProcessId, Replica>,
-    /// The connection of each peer to each replica.
-    links: BTreeMap<(ProcessId, ProcessId), ConnectionId>,
-    pub pings: BTreeMap<ConnectionId, (SocketAddr, Duration)>,
-}
 
 impl World {
     pub fn start_replica(&mut self, process: ProcessId) {

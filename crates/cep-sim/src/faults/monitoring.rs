@@ -1,7 +1,6 @@
 //! The model of the connection pool's part in failure detection: it feeds a receiver's monitor, and
 //! executes its actions. A healed path delivers at once here, so a test needs no further connection.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -10,9 +9,10 @@ use cep_core::worker::{ClaimedBlock, PlannedPull};
 use cep_layout::NodeId;
 use cep_messages::pull::{Absences, BlockOutcome};
 
+use super::cluster::VERSION;
+use super::events::ToSource;
 use super::host::find_host;
-use super::network::{ConnectionId, ProcessId, ToSource};
-use super::scheduler::VERSION;
+use super::ids::{ConnectionId, ProcessId};
 use super::world::World;
 use super::{Counter, InjectedBug};
 
@@ -20,36 +20,6 @@ use super::{Counter, InjectedBug};
 pub const FIRST_TEST_ID: u64 = 1 << 62;
 /// A connection that owes the response to a test is probed after this much silence.
 const TEST_PROBE_DELAY: Duration = Duration::from_secs(1);
-
-/// A receiver's connection to one source.
-pub struct SourceConnection {
-    pub id: ConnectionId,
-    /// The time of each unanswered pull from a holder's files, by its ID.
-    holder_pulls: BTreeMap<u64, Duration>,
-    /// The time of each unanswered request for a list.
-    list_requests: VecDeque<Duration>,
-    /// Whether a path timeout has been reported since the last reply.
-    is_stalled: bool,
-    /// When a pending test needs a probe, unless one is unanswered.
-    probe_at: Option<Duration>,
-}
-
-impl SourceConnection {
-    pub fn new(id: ConnectionId) -> Self {
-        Self {
-            id,
-            holder_pulls: BTreeMap::new(),
-            list_requests: VecDeque::new(),
-            is_stalled: false,
-            probe_at: None,
-        }
-    }
-
-    /// Returns whether a holder owes it a reply.
-    pub fn is_pending(&self) -> bool {
-        !self.holder_pulls.is_empty() || !self.list_requests.is_empty()
-    }
-}
 
 pub fn find_node(address: SocketAddr) -> NodeId {
     NodeId(find_host(address) as u64)

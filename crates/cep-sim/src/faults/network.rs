@@ -9,98 +9,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cep_core::monitor::ACKNOWLEDGEMENT_TIMEOUT;
-use cep_core::worker::{Delivery, PlannedPull};
 use cep_messages::liveness::PATH_TIMEOUT;
-use cep_messages::pull::Absences;
-use cep_messages::pull::ProbeReply;
-use cep_messages::session::{FromScheduler, ToScheduler};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::dataset::Leaves;
+use super::events::{Event, Message, Timer};
+use super::ids::{ConnectionId, HostId, NEVER, ProcessId};
 use super::resources::{Capacity, Resource};
-use super::schedule::Fault;
-
-/// A machine. The holders come first, then the workers, then one scheduler per term.
-pub type HostId = usize;
-/// Never reused. A stage counts as a process of its holder's host.
-pub type ProcessId = usize;
-pub type ConnectionId = usize;
-
-/// The time of something that never happens.
-pub const NEVER: Duration = Duration::from_secs(1 << 40);
-
-#[derive(Debug)]
-pub enum Message {
-    ClientHello,
-    ServerHello,
-    ToScheduler(ToScheduler),
-    FromScheduler(FromScheduler),
-    ToSource(ToSource),
-    FromSource(FromSource),
-    Ping,
-    PingReply(ProbeReply),
-    Closed,
-    /// From the process's own kernel.
-    TimedOut,
-    /// From the kernel of a connection to a source, which stays open.
-    Unacknowledged,
-}
-
-#[derive(Debug)]
-pub enum ToSource {
-    Pull(PlannedPull),
-    Cancel(u64),
-    Probe,
-    ListHoldings,
-    /// A block with these leaves has failed verification.
-    Check(Leaves),
-}
-
-#[derive(Debug)]
-pub enum FromSource {
-    /// `corrupt` has the served leaves whose bytes are wrong.
-    Blocks {
-        delivery: Delivery,
-        corrupt: Leaves,
-    },
-    /// A part of a long response.
-    Fragment,
-    Deferred(u64),
-    ProbeReply,
-    Absences(Absences),
-}
-
-/// A process has at most one pending timer of each kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Timer {
-    /// The timeout of its state machine.
-    Step,
-    /// Its session's heartbeat, and the search for the leader.
-    Session,
-    /// Its send queue.
-    Serve,
-    /// A holder's heartbeats, which have a thread of their own.
-    Heartbeat,
-}
-
-#[derive(Debug)]
-pub enum Event {
-    Message {
-        connection: ConnectionId,
-        from: ProcessId,
-        to: ProcessId,
-        message: Message,
-    },
-    Timer(ProcessId, Timer),
-    Start(HostId),
-    Fault(Fault),
-    /// The end of an election, or of a loss of the quorum within a term.
-    QuorumRestored,
-    /// The leader of this term notices that it has no quorum.
-    ContactTimeout(usize),
-    Check,
-}
 
 struct Connection {
     ends: [ProcessId; 2],
@@ -122,8 +37,8 @@ struct Process {
 
 /// Delays the messages from some hosts to others.
 struct Blockage {
-    from: Range<HostId>,
-    to: Range<HostId>,
+    pub(super) from: Range<HostId>,
+    pub(super) to: Range<HostId>,
     until: Duration,
 }
 

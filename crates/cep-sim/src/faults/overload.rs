@@ -6,7 +6,8 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::Overload;
-use super::network::{Event, HostId};
+use super::events::Event;
+use super::ids::HostId;
 use super::resources::{Capacity, Disk};
 use super::schedule::{Fault, FaultKind, LeaderFault, sample_log_uniform};
 use super::world::World;

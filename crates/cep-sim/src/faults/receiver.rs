@@ -7,48 +7,24 @@ use std::time::Duration;
 
 use cep_core::monitor::HolderMonitor;
 use cep_core::worker::{Action, ClaimedBlock, Delivery, PlannedPull, Worker};
-use cep_layout::{LEAF_BYTES, NodeId, RecordCursor, RequestLayout, Selection};
+use cep_layout::{NodeId, RecordCursor, RequestLayout, Selection};
 use cep_messages::dispatch::{WorkerCommand, WorkerReport};
 use cep_messages::pull::BlockOutcome;
 use cep_messages::session::{Registration, Report};
 use rand::Rng;
 
-use super::dataset::{Dataset, Leaves, Query, join_leaves, select_segment_leaves};
+use super::cluster::{VERSION, create_version_name};
+use super::dataset::{Dataset, Leaves, Query, join_leaves};
+use super::events::{FromSource, Message, Timer, ToSource};
 use super::host::{Store, find_host, get_address};
-use super::lifecycle::Run;
-use super::monitoring::{FIRST_TEST_ID, SourceConnection, find_node};
-use super::network::{ConnectionId, FromSource, Message, ProcessId, Timer, ToSource};
-use super::scheduler::{VERSION, create_version_name};
+use super::ids::{ConnectionId, ProcessId};
+use super::monitoring::{FIRST_TEST_ID, find_node};
+use super::receiver_state::{Receiver, Run, SourceConnection, count_selected_bytes};
 use super::world::World;
 use super::{Counter, InjectedBug};
 
 /// A stage ends when it has answered no pull for this long.
 const STAGE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-
-pub struct Receiver {
-    pub worker: Worker,
-    pub layout: Arc<RequestLayout>,
-    pub query: Query,
-    /// The state of a worker's process, or `None` for a stage.
-    pub run: Option<Run>,
-    /// A worker uses the store of its host instead.
-    stage_store: Store,
-    pub monitor: HolderMonitor,
-    pub test_count: u64,
-    pub sources: BTreeMap<SocketAddr, SourceConnection>,
-    pulls: BTreeMap<u64, PlannedPull>,
-    pub served_at: Duration,
-    /// The assignments so far, each with the term in which it arrived.
-    pub commands: Vec<(u64, WorkerCommand)>,
-}
-
-impl Receiver {
-    pub fn get_source(&mut self, address: SocketAddr) -> &mut SourceConnection {
-        self.sources
-            .get_mut(&address)
-            .expect("the source has a connection")
-    }
-}
 
 impl World {
     pub fn start_receiver(&mut self, process: ProcessId, query: Query, registration: Registration) {
@@ -357,22 +333,6 @@ impl World {
         store.held = store.held.union(&served);
         store.corrupt = store.corrupt.subtract(&served).union(corrupt);
     }
-}
-
-/// Returns the selected bytes in `leaves`.
-pub fn count_selected_bytes(layout: &RequestLayout, leaves: &Leaves) -> u64 {
-    let count_in_segment = |segment| {
-        let runs = select_segment_leaves(segment, leaves).into_iter();
-        runs.map(|run| {
-            layout.count_selected_bytes(segment, run.start * LEAF_BYTES..run.end * LEAF_BYTES)
-        })
-        .sum::<u64>()
-    };
-    layout
-        .segments()
-        .iter()
-        .map(|segment| count_in_segment(segment.id))
-        .sum()
 }
 
 fn list_pull_leaves(pull: &PlannedPull) -> Leaves {

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::network::{Event, FromSource, HostId, Message};
+use super::events::{Event, FromSource, Message};
+use super::ids::HostId;
 
 /// The CPU time of a timer or a message on an idle core.
 const EVENT_CPU_TIME: Duration = Duration::from_micros(20);

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use super::network::{HostId, NEVER};
+use super::ids::{HostId, NEVER};
 
 /// What a crash does to the disk of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,13 +5,9 @@
 
 use std::time::Duration;
 
-use cep_core::catalog::SealedContent;
 use cep_core::leader::{self, Attachment, Leader, Output};
-use cep_core::state::ClusterState;
-use cep_layout::{Location, VersionId, VersionName};
-use cep_messages::catalog::CatalogCommand;
+use cep_layout::Location;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
-use cep_messages::publication::TaskId;
 use cep_messages::session::{
     Call, CallError, FromScheduler, InstanceId, Registration, Reply, ToScheduler,
 };
@@ -20,96 +16,20 @@ use cep_planner::Settings;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::dataset::Dataset;
-use super::network::{ConnectionId, Event, Message, ProcessId, Timer};
+use super::cluster::Term;
+use super::events::{Event, Message, Timer};
+use super::ids::{ConnectionId, ProcessId};
 use super::schedule::LeaderFault;
 use super::session::ATTACH_CALL_ID;
 use super::world::World;
 use super::{Counter, InjectedBug};
 
-/// The dataset's version: the index of the first log entry.
-pub const VERSION: VersionId = VersionId(1);
 /// The name in every credential.
 const OWNER: &str = "simulation";
 /// A leader notices after this long that it has no quorum.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The virtual duration of a leader's step that leaves work pending.
 const STEP_DURATION: Duration = Duration::from_micros(200);
-
-/// The leader of term `index + 1`.
-struct Term {
-    process: ProcessId,
-    leader: Leader,
-    is_serving: bool,
-    /// The state when a later leader was elected.
-    stale_state: Option<ClusterState>,
-}
-
-pub struct Cluster {
-    pub state: ClusterState,
-    log_index: u64,
-    terms: Vec<Term>,
-    has_quorum: bool,
-    /// Whether the newest leader continues when the quorum returns.
-    keeps_term: bool,
-    /// The state before the latest entry, for [`InjectedBug::AcknowledgeBeforeCommit`].
-    previous_state: Option<ClusterState>,
-}
-
-impl Cluster {
-    /// Returns a cluster without a leader whose log has sealed `dataset`.
-    pub fn new(dataset: &Dataset) -> Self {
-        let mut state = ClusterState::default();
-        let content = SealedContent {
-            manifest: dataset.manifest.clone().into(),
-            placement: dataset.placement.clone().into(),
-        };
-        let (version, attempt) = (VERSION, TaskId::default());
-        let commands = [
-            CatalogCommand::Open {
-                name: create_version_name(),
-            },
-            CatalogCommand::AddManifestChunk {
-                version,
-                attempt,
-                index: 0,
-                bytes: cep_messages::encode(&content),
-            },
-            CatalogCommand::CommitSeal {
-                version,
-                attempt,
-                revision: 1,
-                digest: dataset.manifest.digest(),
-            },
-        ];
-        let log_index = commands.len() as u64;
-        for (index, command) in (1..).zip(commands) {
-            state
-                .apply(index, Command::Catalog(command))
-                .expect("the seal is valid");
-        }
-        Self {
-            state,
-            log_index,
-            terms: Vec::new(),
-            has_quorum: false,
-            keeps_term: false,
-            previous_state: None,
-        }
-    }
-
-    /// Returns the process of the leader that can commit, if there is one.
-    pub fn get_leader_process(&self) -> Option<ProcessId> {
-        self.terms
-            .last()
-            .filter(|_| self.has_quorum)
-            .map(|term| term.process)
-    }
-
-    pub fn get_term(&self) -> u64 {
-        self.terms.len() as u64
-    }
-}
 
 impl World {
     /// Returns the index of the term that `process` leads, or `None` for a peer.
@@ -449,10 +369,6 @@ fn generate_settings(rng: &mut SmallRng) -> Settings {
         sharing: rng.random_bool(0.8),
         ..Settings::default()
     }
-}
-
-pub fn create_version_name() -> VersionName {
-    "ocean@v1".parse().expect("the name is valid")
 }
 
 fn describe_missing_quorum() -> CallError {

@@ -4,41 +4,20 @@ use std::time::Duration;
 
 use cep_core::worker::{Delivery, MAX_DEFERRAL, PlannedPull, RelayState, UNASSIGNED_GRACE};
 use cep_layout::LEAF_BYTES;
-use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, DAMAGE_SUSPICION_DURATION};
 use cep_proof::Anchors;
 
 use super::Counter;
 use super::dataset::{Leaves, extend_to_groups, join_leaves, select_segment_leaves};
-use super::host::Store;
-use super::network::{
-    ConnectionId, FromSource, HostId, Message, NEVER, ProcessId, Timer, ToSource,
-};
+use super::events::{FromSource, Message, Timer, ToSource};
+use super::host::{QueuedPull, Store};
+use super::ids::{ConnectionId, HostId, NEVER, ProcessId};
 use super::world::World;
 
 /// The size of a response without its leaves.
 const RESPONSE_HEADER_BYTES: u64 = 100;
 /// A receiver notices the progress of a long response at this interval.
 const FRAGMENT_INTERVAL: Duration = Duration::from_millis(400);
-
-/// A pull that has not been answered.
-pub struct QueuedPull {
-    pub connection: ConnectionId,
-    pull: PlannedPull,
-    blocks: Vec<BlockRequest>,
-    /// The worker or stage that serves it, or `None` for a holder's files or cache.
-    relay: Option<ProcessId>,
-    arrived_at: Duration,
-    unassigned_since: Option<Duration>,
-    /// The time at which it stops waiting for the relay's own download.
-    ready_at: Duration,
-}
-
-impl QueuedPull {
-    fn is_cached(&self) -> bool {
-        self.relay.is_none() && self.pull.source.is_some_and(is_cache_peer)
-    }
-}
 
 impl World {
     pub fn handle_source_request(

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use cep_layout::{Location, PeerId};
+use cep_layout::Location;
 use cep_messages::session::{
     Call, CallError, CallId, CloseReason, FromScheduler, HEARTBEAT_INTERVAL, InstanceId, Notice,
     Outcome, Registration, Reply, Report, Subject, ToScheduler,
 };
 
-use super::network::{ConnectionId, Message, ProcessId, Timer};
+use super::events::{Message, Timer};
+use super::ids::{ConnectionId, ProcessId};
+use super::receiver_state::SessionClient;
 use super::world::World;
 
 /// Also the key of the session. A simulated connection has only one.
@@ -16,18 +18,6 @@ pub const ATTACH_CALL_ID: CallId = 1;
 const FINISH_CALL_ID: CallId = 2;
 /// The delay before a new connection after a failure or a refusal.
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
-
-pub struct SessionClient {
-    pub registration: Registration,
-    pub peer: Option<PeerId>,
-    can_reattach: bool,
-    pub is_attached: bool,
-    /// The connection, and the leader at its other end.
-    link: Option<(ConnectionId, ProcessId)>,
-    sent_at: Duration,
-    /// The outcome, which is sent after every attachment until the process ends.
-    outcome: Option<Outcome>,
-}
 
 impl World {
     pub fn open_session(&mut self, process: ProcessId, registration: Registration) {

@@ -1,52 +1,18 @@
 //! The model of an ordered stream's consumer and store, and the checkers of its own promises.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use cep_layout::{GROUP_BYTES, LEAF_BYTES, RangeSet, RequestLayout};
-use rand::Rng;
-use rand::rngs::SmallRng;
 
 use super::dataset::{Dataset, Leaves};
-use super::network::ProcessId;
-use super::schedule::sample_log_uniform;
+use super::host::StreamJob;
+use super::ids::ProcessId;
+use super::receiver_state::Consumer;
 use super::world::World;
 use super::{Counter, InjectedBug, Promise};
 
 /// The bytes by which a store may exceed its window: a step at each end, and the consumer's own.
 const WINDOW_SLACK_BYTES: u64 = 5 * GROUP_BYTES;
-
-/// The parameters of a worker that streams. Each of its runs starts at the first byte.
-#[derive(Clone)]
-pub struct StreamJob {
-    window_bytes: u64,
-    consumer_bytes_per_s: f64,
-    /// The period in which the consumer takes nothing.
-    pub blockage: Range<Duration>,
-}
-
-impl StreamJob {
-    pub fn generate(rng: &mut SmallRng, start_time: Duration) -> Self {
-        let blocked_at = start_time + Duration::from_secs_f64(rng.random_range(0.0..5.0));
-        let blocked_s = if rng.random() {
-            0.0
-        } else {
-            rng.random_range(0.0..70.0)
-        };
-        Self {
-            window_bytes: sample_log_uniform(rng, 3e4..3e5) as u64,
-            consumer_bytes_per_s: sample_log_uniform(rng, 2e4..1e8),
-            blockage: blocked_at..blocked_at + Duration::from_secs_f64(blocked_s),
-        }
-    }
-}
-
-/// The state of a stream's consumer in one run.
-pub struct Consumer {
-    job: StreamJob,
-    cursor: u64,
-    consumed_at: Duration,
-}
 
 impl World {
     pub fn start_stream(&mut self, process: ProcessId, job: StreamJob) {

@@ -7,17 +7,14 @@ use cep_messages::session::FromScheduler;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::cluster::{Cluster, Liveness};
 use super::dataset::Dataset;
-use super::host::{Host, Job};
-use super::liveness::Liveness;
-use super::network::{
-    ConnectionId, Event, FromSource, HostId, Message, NEVER, Network, ProcessId, Timer,
-};
-use super::receiver::Receiver;
+use super::events::{Event, FromSource, Message, Timer};
+use super::host::{Host, Job, StreamJob};
+use super::ids::{ConnectionId, HostId, NEVER, ProcessId};
+use super::network::Network;
+use super::receiver_state::{Receiver, SessionClient};
 use super::schedule::{generate_fault, sample_log_uniform};
-use super::scheduler::Cluster;
-use super::session::SessionClient;
-use super::stream::StreamJob;
 use super::{Counter, Counts, InjectedBug, Options, Promise, Violation};
 
 /// The holders have registered by this time. Workers and faults start afterwards.

@@ -14,8 +14,9 @@ use cep_messages::session::{
 };
 use rayon::prelude::*;
 
+use super::ids::get_address;
 use super::seal::{Log, ROOT, VERSION};
-use super::{HostIndex, Node, Workload, WorkloadError, get_address};
+use super::{HostIndex, Node, Workload, WorkloadError};
 
 /// The sealed version. Holder `i` of the workload has `NodeId(i)`.
 pub struct Dataset {

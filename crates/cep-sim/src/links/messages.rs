@@ -1,10 +1,13 @@
 //! The messages between processes, and their sizes on the wire.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use cep_layout::Selection;
 use cep_messages::pull::{BlockOutcome, Pull};
 
-use super::PeerIndex;
+use super::ids::{HostIndex, PeerIndex};
+use super::network::Route;
 use super::scheduler::{SessionInput, SessionOutput};
 
 /// A packet with one small message: Ethernet, IP, TCP, TLS and frame headers, and the message.
@@ -15,6 +18,28 @@ const SESSION_MESSAGE_BYTES: u64 = 250;
 const ACKNOWLEDGEMENT_BYTES: u64 = 100;
 /// The flights of a TCP and a mutual TLS handshake, which start with the client's.
 pub(super) const HANDSHAKE_BYTES: [u64; 5] = [74, 74, 400, 1500, 1300];
+
+pub(super) enum Event {
+    HostStart(HostIndex),
+    HostStop(HostIndex),
+    /// A shared host starts a receiver for a larger selection.
+    Replacement(HostIndex, Arc<Selection>),
+    /// The workload's fault with this index begins.
+    Fault(usize),
+    LeaseCheck(HostIndex),
+    Election,
+    /// A message reaches its next link, or its destination.
+    Transit(Box<(Route, Message)>),
+    /// The leader has finished the call that produced a message.
+    Departure(Box<Message>),
+    SchedulerTimer,
+    SessionTick(PeerIndex),
+    WorkerTimer(PeerIndex),
+    DeferralTimer(PeerIndex),
+    SendTimer(HostIndex),
+    /// The links' counters are read for the timeline.
+    Sample,
+}
 
 /// One TCP connection from a receiver to the range server of a process.
 #[derive(Clone, Copy, PartialEq, Eq)]

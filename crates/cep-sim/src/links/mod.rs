@@ -7,53 +7,47 @@
 mod agents;
 mod dataset;
 mod events;
+mod host;
+mod ids;
 mod messages;
 mod network;
 mod peers;
 mod scheduler;
 mod seal;
+mod send_queue;
 mod source;
 mod statistics;
 mod store;
+mod summary;
 mod tcp;
 #[cfg(test)]
 mod tests;
 mod worker;
 mod workload;
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::catalog::SealError;
-use cep_layout::{LayoutError, Selection};
-use cep_messages::session::CallError;
 pub use dataset::Dataset;
 pub use events::EventQueue;
-use messages::{Connection, Message, Response};
+use host::{Host, Peer};
+pub use ids::{HostIndex, find_host};
+use messages::{Connection, Event, Message, Response};
 use network::{Network, Route};
-use peers::{Host, Peer};
 use rustc_hash::FxHashMap;
 pub use scheduler::{
     ELECTION_TIME, Scheduler, SchedulerOptions, SchedulerUsage, SessionInput, SessionOutput,
 };
 pub use seal::Log;
 use seal::VERSION;
-use statistics::Statistics;
-pub use statistics::Summary;
+use summary::Statistics;
+pub use summary::Summary;
 use tcp::Socket;
-pub use workload::{Fault, FaultAction, Node, Rack, SharedHost, Workload};
+pub use workload::{Fault, FaultAction, Node, Rack, SharedHost, Workload, WorkloadError};
 
 /// A run ends at this multiple of the floor, after the last fault.
 const TIME_LIMIT_OVER_FLOOR: u32 = 20;
 /// The time from the start of a worker's process until it registers.
 const STARTUP_TIME: Duration = Duration::from_millis(80);
-const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
-
-/// The index of one incarnation of a holder, worker or stage.
-type PeerIndex = usize;
-/// The index of a machine: the workload's holders, and then its workers.
-pub type HostIndex = usize;
 
 /// The parameters of a run that the workload does not specify.
 #[derive(Clone)]
@@ -86,61 +80,6 @@ impl Default for Options {
             scheduler: SchedulerOptions::default(),
         }
     }
-}
-
-/// A workload that cannot be simulated.
-#[derive(Debug, thiserror::Error)]
-pub enum WorkloadError {
-    #[error("invalid selection of worker {worker}: {cause}")]
-    InvalidSelection { worker: String, cause: LayoutError },
-    #[error("fault target {0:?} is neither a node nor \"leader\"")]
-    UnknownTarget(String),
-    #[error("a node has the rack {0:?}, which is not in `racks`")]
-    UnknownRack(String),
-    #[error("a worker has the host {0:?}, which is not in `hosts`")]
-    UnknownHost(String),
-    #[error(transparent)]
-    Layout(#[from] LayoutError),
-    #[error("cannot seal the holders' extents: {0}")]
-    Seal(#[from] SealError),
-    #[error(transparent)]
-    Catalog(#[from] CallError),
-}
-
-enum Event {
-    HostStart(HostIndex),
-    HostStop(HostIndex),
-    /// A shared host starts a receiver for a larger selection.
-    Replacement(HostIndex, Arc<Selection>),
-    /// The workload's fault with this index begins.
-    Fault(usize),
-    LeaseCheck(HostIndex),
-    Election,
-    /// A message reaches its next link, or its destination.
-    Transit(Box<(Route, Message)>),
-    /// The leader has finished the call that produced a message.
-    Departure(Box<Message>),
-    SchedulerTimer,
-    SessionTick(PeerIndex),
-    WorkerTimer(PeerIndex),
-    DeferralTimer(PeerIndex),
-    SendTimer(HostIndex),
-    /// The links' counters are read for the timeline.
-    Sample,
-}
-
-/// Returns the address of the range server of `host`.
-fn get_address(host: HostIndex) -> SocketAddr {
-    let address = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + host as u32);
-    (address, 7000).into()
-}
-
-/// Returns the host whose range server has `address`.
-pub fn find_host(address: SocketAddr) -> HostIndex {
-    let IpAddr::V4(address) = address.ip() else {
-        unreachable!("no host has the address {address}")
-    };
-    (address.to_bits() - FIRST_ADDRESS.to_bits()) as HostIndex
 }
 
 /// Runs `workload` on its sealed `dataset` until every worker is complete.

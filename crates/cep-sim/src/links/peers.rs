@@ -1,94 +1,26 @@
 //! Holders, workers and stages: their start, their sessions with the leader, and their end.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
-use cep_layout::{PeerId, Selection};
+use cep_layout::Selection;
 use cep_messages::dispatch::{StageCommand, WorkerReport};
 use cep_messages::session::{HolderReport, Notice, Registration, Report, StageRegistration};
 use cep_messages::share::Share;
 
-use super::messages::{Connection, Message, Response};
+use super::host::{Peer, Receiver};
+use super::ids::{PeerIndex, get_address};
+use super::messages::{Connection, Event, Message, Response};
 use super::scheduler::{ELECTION_TIME, SessionInput, SessionOutput};
-use super::source::SendQueue;
-use super::worker::Receiver;
-use super::{Event, FaultAction, HostIndex, Node, PeerIndex, Simulation, VERSION, get_address};
+use super::send_queue::SendQueue;
+use super::{FaultAction, HostIndex, Simulation, VERSION};
 
 /// The intervals at which holders report their load, and at which a registration is repeated.
 const HOLDER_TICK_INTERVAL: Duration = Duration::from_millis(250);
 const RECEIVER_TICK_INTERVAL: Duration = Duration::from_secs(2);
 /// The time for which a worker relays after its last byte, while it syncs and reports the outcome.
 const EXIT_DELAY: Duration = Duration::from_millis(30);
-
-/// One machine of the workload.
-pub(super) struct Host<'a> {
-    pub node: &'a Node,
-    pub registration: Registration,
-    /// The latest incarnation of its process.
-    pub process: Option<PeerIndex>,
-    pub stages: BTreeMap<u64, PeerIndex>,
-    pub send_queue: SendQueue,
-    /// The end of a pause or a partition, which delays its messages.
-    pub silent_until: Duration,
-    /// The end of a pause, which also delays its timers.
-    pub paused_until: Duration,
-    pub completed_at: Option<Duration>,
-    /// Whether a permanent fault has ended its request.
-    pub is_excluded: bool,
-    /// The number of [`Node::unions`] that have had a receiver.
-    started_union_count: usize,
-}
-
-impl<'a> Host<'a> {
-    pub fn new(node: &'a Node, registration: Registration) -> Self {
-        Self {
-            node,
-            registration,
-            process: None,
-            stages: BTreeMap::new(),
-            send_queue: SendQueue::default(),
-            silent_until: Duration::ZERO,
-            paused_until: Duration::ZERO,
-            completed_at: None,
-            is_excluded: false,
-            started_union_count: 0,
-        }
-    }
-
-    pub fn get_process(&self) -> PeerIndex {
-        self.process.expect("a source has started")
-    }
-}
-
-/// One incarnation of a holder, worker or stage.
-pub(super) struct Peer {
-    pub host: HostIndex,
-    registration: Registration,
-    /// Absent for a holder.
-    pub receiver: Option<Box<Receiver>>,
-    pub id: Option<PeerId>,
-    is_attached: bool,
-    pub is_alive: bool,
-}
-
-impl Peer {
-    pub fn is_holder(&self) -> bool {
-        self.receiver.is_none()
-    }
-
-    pub fn get_receiver(&mut self) -> &mut Receiver {
-        self.receiver.as_mut().expect("the peer is not a holder")
-    }
-
-    fn detach(&mut self) {
-        self.is_attached = false;
-        if let Some(receiver) = &mut self.receiver {
-            receiver.worker.handle_detached();
-        }
-    }
-}
 
 impl Simulation<'_> {
     /// Starts the process of `host`, with the data of its previous incarnation.

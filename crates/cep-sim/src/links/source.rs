@@ -2,82 +2,23 @@
 
 use std::time::Duration;
 
-use cep_core::fair_queue::FairQueue;
-use cep_core::worker::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
+use cep_core::worker::RelayState;
 use cep_layout::RangeSet;
-use cep_messages::dispatch::{Rank, UploadLoad};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
 
-use super::messages::{Connection, HANDSHAKE_BYTES, Message, Request, Response};
+use super::ids::PeerIndex;
+use super::messages::{Connection, Event, HANDSHAKE_BYTES, Message, Request, Response};
+use super::send_queue::{DeferredPull, PendingPull};
 use super::store::count_payload_bytes;
-use super::{Event, HostIndex, PeerIndex, Simulation};
+use super::{HostIndex, Simulation};
 
 /// The backlog that the device may hold, as time at the link's rate, and at least.
 const BACKLOG_DURATION: Duration = Duration::from_millis(8);
 const MIN_BACKLOG_BYTES: u64 = 12 << 10;
 /// A holder announces a deferral once its queue has not been empty for this long.
 const BUSY_THRESHOLD: Duration = Duration::from_millis(5);
-/// The time for which the average of the device's delay is valid.
-const DELAY_LIFETIME: Duration = Duration::from_millis(300);
 /// The interval at which a relay examines all deferred pulls, besides those that a delivery affects.
 const DEFERRAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A pull that has not been answered.
-struct PendingPull {
-    connection: Connection,
-    pull: Pull,
-    /// The worker or stage that serves it, or `None` for a holder's files.
-    relay: Option<PeerIndex>,
-    arrived_at: Duration,
-}
-
-/// A pull that waits for data that its relay has yet to receive.
-pub(super) struct DeferredPull {
-    pending: PendingPull,
-    unassigned_since: Option<Duration>,
-}
-
-#[derive(Default)]
-pub(super) struct SendQueue {
-    /// Within a share, by priority, rank and arrival.
-    pulls: FairQueue<(u8, Option<Rank>, u64), PendingPull>,
-    arrival_count: u64,
-    pub timer: Option<Duration>,
-    sent_bytes: u64,
-    busy_since: Option<Duration>,
-    busy_time: Duration,
-    /// The moving average of the device's delay, and the time of its last sample.
-    device_delay: (Duration, Duration),
-}
-
-impl SendQueue {
-    pub fn get_load(&self, now: Duration) -> UploadLoad {
-        UploadLoad {
-            sent_bytes: self.sent_bytes,
-            busy_ms: (self.busy_time + self.get_busy_duration(now)).as_millis() as u64,
-        }
-    }
-
-    pub fn get_device_delay(&self, now: Duration) -> Duration {
-        let (delay, sampled_at) = self.device_delay;
-        delay * u32::from(now < sampled_at + DELAY_LIFETIME)
-    }
-
-    fn get_busy_duration(&self, now: Duration) -> Duration {
-        now - self.busy_since.unwrap_or(now)
-    }
-}
-
-impl DeferredPull {
-    /// Returns whether it has waited long enough, given its current `state`.
-    fn update_state(&mut self, now: Duration, state: RelayState) -> bool {
-        self.unassigned_since =
-            (state == RelayState::Unassigned).then(|| self.unassigned_since.unwrap_or(now));
-        state == RelayState::Ready
-            || now >= self.pending.arrived_at + MAX_DEFERRAL
-            || now >= self.unassigned_since.unwrap_or(now) + UNASSIGNED_GRACE
-    }
-}
 
 fn is_overlapping(left: &Pull, right: &Pull) -> bool {
     left.blocks.iter().any(|block| {

@@ -1,67 +1,19 @@
 //! The measurements of a run.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cep_layout::RequestId;
 use cep_messages::admin::Bottleneck;
-use serde::Serialize;
 
+use super::Simulation;
+use super::host::Host;
+use super::messages::Event;
 use super::network::{Duplex, Link};
-use super::peers::Host;
-use super::{Event, SchedulerUsage, Simulation};
+use super::summary::Summary;
 
 /// The intervals of [`Summary::timeline`] per floor.
 const INTERVALS_PER_FLOOR: f64 = 10.0;
 const SLOWEST_WORKER_COUNT: usize = 5;
-
-/// The result of a run. Byte counts include proofs, handshakes and control messages.
-#[derive(Clone, Debug, Serialize)]
-pub struct Summary {
-    pub name: String,
-    /// Absent if a worker had not completed at the time limit.
-    pub makespan_s: Option<f64>,
-    /// The makespan over the workload's floor, or else over its slowest download.
-    pub floor_ratio: Option<f64>,
-    pub incomplete_count: usize,
-    /// The mean time from a worker's start to its last byte.
-    pub mean_wait_s: f64,
-    /// Includes `stage_sent_bytes`.
-    pub holder_sent_bytes: u64,
-    pub stage_sent_bytes: u64,
-    pub worker_sent_bytes: u64,
-    pub worker_received_bytes: u64,
-    pub rack_received_bytes: u64,
-    pub connection_count: u64,
-    pub pull_count: u64,
-    /// The pulls that were answered without data.
-    pub empty_pull_count: u64,
-    #[serde(flatten)]
-    pub scheduler: SchedulerUsage,
-    /// The ID, start, download time at the link's rate, and completion time of the last workers.
-    pub slowest_workers: Vec<(String, f64, f64, f64)>,
-    /// The time that each holder's uplink has spent sending.
-    pub holder_upload_s: Vec<f64>,
-    /// The same for each rack's uplink and downlink.
-    pub rack_busy_s: Vec<[f64; 2]>,
-    /// For each timeline interval, the percentages of the capacity that was used: of the holders'
-    /// uplinks, the workers' uplinks, the workers' downlinks, and the racks' downlinks.
-    pub timeline: Vec<[u32; 4]>,
-    /// How often the leader gave each reason for a worker's rate, at the starts of those intervals.
-    pub bottleneck_counts: BTreeMap<String, u64>,
-    pub completion_s: BTreeMap<String, f64>,
-}
-
-#[derive(Default)]
-pub(super) struct Statistics {
-    pub connection_count: u64,
-    pub pull_count: u64,
-    pub empty_pull_count: u64,
-    pub stage_sent_bytes: u64,
-    /// The bytes that each group of links had carried at the start of each interval.
-    samples: Vec<[u64; 4]>,
-    bottleneck_counts: BTreeMap<String, u64>,
-}
 
 fn round_seconds(seconds: f64) -> f64 {
     (seconds * 1e3).round() / 1e3

@@ -3,7 +3,9 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use cep_layout::{Extent, Pattern};
+use cep_core::catalog::SealError;
+use cep_layout::{Extent, LayoutError, Pattern};
+use cep_messages::session::CallError;
 use cep_messages::share::{DEFAULT_WEIGHT, JobName, Owner, Share};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
@@ -12,6 +14,25 @@ use super::HostIndex;
 
 /// The name of the credential of all peers.
 pub(super) const OWNER: &str = "model";
+
+/// A workload that cannot be simulated.
+#[derive(Debug, thiserror::Error)]
+pub enum WorkloadError {
+    #[error("invalid selection of worker {worker}: {cause}")]
+    InvalidSelection { worker: String, cause: LayoutError },
+    #[error("fault target {0:?} is neither a node nor \"leader\"")]
+    UnknownTarget(String),
+    #[error("a node has the rack {0:?}, which is not in `racks`")]
+    UnknownRack(String),
+    #[error("a worker has the host {0:?}, which is not in `hosts`")]
+    UnknownHost(String),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error("cannot seal the holders' extents: {0}")]
+    Seal(#[from] SealError),
+    #[error(transparent)]
+    Catalog(#[from] CallError),
+}
 
 /// Holders, workers and faults, as `bench/testbed/generate.py` writes them.
 #[derive(Clone, Debug, Deserialize)]

@@ -3,16 +3,11 @@
 use std::collections::BTreeSet;
 
 use cep_core::recovery::{EpochAction, EpochRecord, Recovery};
-use cep_messages::epoch::Epoch;
 
+use super::state::NEW_EPOCH;
 use super::{
     Action, RecoveryModel,
     state::{Disk, ReplicaSet, State, list_prefixes},
-};
-
-pub(super) const NEW_EPOCH: Epoch = Epoch {
-    number: 1,
-    nonce: 0,
 };
 
 impl RecoveryModel {

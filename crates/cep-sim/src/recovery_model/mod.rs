@@ -13,6 +13,7 @@
 //! returned to a backup. Each replica hears of it at any later time, or never, and the others run on.
 //! If a disk is lost too, only the entries of the new epoch must survive. The model compares no histories.
 
+mod action;
 mod actions;
 mod epoch;
 mod rule;
@@ -22,7 +23,7 @@ mod tests;
 
 use stateright::{Checker, Model, Property};
 
-pub use actions::Action;
+pub use action::Action;
 pub use rule::Rule;
 pub use state::State;
 
@@ -57,7 +58,7 @@ pub struct RecoveryModel {
 
 /// The result of [`RecoveryModel::check`].
 #[derive(Debug)]
-pub struct Report {
+pub struct ModelResult {
     pub state_count: usize,
     /// A sequence of actions that loses a committed entry or elects two leaders in one term.
     pub counterexample: Option<Vec<Action>>,
@@ -67,11 +68,11 @@ pub struct Report {
 
 impl RecoveryModel {
     /// Visits every reachable state, or stops at the first violation.
-    pub fn check(self, thread_count: usize) -> Report {
+    pub fn check(self, thread_count: usize) -> ModelResult {
         let stop_condition = stateright::HasDiscoveries::AnyFailures;
         let builder = self.checker().threads(thread_count);
         let checker = builder.finish_when(stop_condition).spawn_dfs().join();
-        Report {
+        ModelResult {
             state_count: checker.unique_state_count(),
             counterexample: checker.discovery(SAFETY).map(|path| path.into_actions()),
             has_progress: checker.discovery(PROGRESS).is_some(),

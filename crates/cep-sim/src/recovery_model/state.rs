@@ -1,12 +1,18 @@
 //! The state of the model, and Raft's own transitions on it.
 
 use cep_core::recovery::{EpochRecord, Recovery};
+use cep_messages::epoch::Epoch;
 use cep_messages::raft::{LogPosition, ProbeReply, ReplicaPosition};
 
-use super::{Rule, epoch::NEW_EPOCH};
+use super::Rule;
 
 /// The model's number for the first term of the new epoch.
 pub(super) const FIRST_EPOCH_TERM: u8 = 16;
+
+pub(super) const NEW_EPOCH: Epoch = Epoch {
+    number: 1,
+    nonce: 0,
+};
 
 /// A set of replicas, one bit each.
 pub(super) type ReplicaSet = u8;

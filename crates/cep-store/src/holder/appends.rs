@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::error::HolderError;
 use super::progress::record_progress;
-use super::scan::ScannedFile;
+use super::scanned_file::ScannedFile;
 use crate::files::ignore_not_found;
 use crate::io_error::IoContext;
 

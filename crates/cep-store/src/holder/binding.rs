@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use super::error::HolderError;
+use super::file_names::TREES_EXTENSION;
 use super::fragment::Fragment;
 use super::groups::{hash_readable_groups, list_groups};
 use super::part_tree::PartTree;
@@ -25,18 +26,6 @@ use super::source_file::SourceFile;
 use super::stored_tree::StoredTree;
 use crate::files::{replace_file, sync_file};
 use crate::io_error::IoContext;
-
-pub(super) const SEGMENTS_EXTENSION: &str = "segments";
-pub(super) const TREES_EXTENSION: &str = "trees";
-/// A second copy of the trees of fragments, at the same offsets.
-pub(super) const BACKUP_EXTENSION: &str = "backup";
-/// The edges of fragments that are not in the index.
-pub(super) const EDGES_EXTENSION: &str = "edges";
-/// The bytes of a binding of pinned copies, and the second copy of its index.
-pub(super) const DATA_EXTENSION: &str = "data";
-pub(super) const MIRROR_EXTENSION: &str = "mirror";
-/// An empty file beside a binding that automatic repair has made, and so may delete.
-pub(super) const REPAIR_EXTENSION: &str = "repair";
 
 /// The limit of the files from which a node serves one segment after a seal. Each takes a binding.
 const MAX_SOURCES_PER_SEGMENT: usize = 8;

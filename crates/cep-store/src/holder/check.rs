@@ -14,9 +14,9 @@ use std::time::Duration;
 use cep_layout::{Hash, RangeSet};
 use cep_proof::{GROUP_LEVEL, Node, Row};
 
-use super::binding::BACKUP_EXTENSION;
 use super::bounded_sync::sync_file_within;
 use super::file_cache::FileCache;
+use super::file_names::BACKUP_EXTENSION;
 use super::groups::{
     find_differences, format_groups, hash_opened_groups, hash_readable_groups, is_group_readable,
     list_groups,
@@ -39,13 +39,6 @@ pub(super) enum CheckScope {
     /// Every group, if this fingerprint differs from that of the last such check. The caller has
     /// waited for its timestamp interval. `None` stands for an inaccessible file.
     ChangedFile(Option<Fingerprint>),
-}
-
-/// The reads of a segment's checks that have failed, and may succeed later.
-#[derive(Default)]
-pub(super) struct FailedReads {
-    groups: RangeSet,
-    includes_tree: bool,
 }
 
 impl HeldSegment {

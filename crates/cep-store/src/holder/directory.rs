@@ -18,6 +18,7 @@
 //! | `versions/VERSION/missing` | node | the segments whose files are inaccessible |
 
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use cep_layout::{NodeId, VersionId};
@@ -25,13 +26,13 @@ use cep_messages::publication::PublicationId;
 use serde::{Deserialize, Serialize};
 use walkdir::{DirEntry, WalkDir};
 
-use super::binding::{DATA_EXTENSION, TREES_EXTENSION};
 use super::error::HolderError;
-use super::file_sync::{ignore_unsupported, is_current_sync_record};
+use super::file_names::{
+    COPY_PREFIX, DATA_EXTENSION, PRESERVE_EXTENSION, TREES_EXTENSION, is_current_sync_record,
+    parse_marker_path,
+};
 use super::index_file::{list_numbered, read_optional_index, write_index};
-use super::marker::parse_marker_path;
-use super::preserved::{COPY_PREFIX, PRESERVE_EXTENSION};
-use crate::directory_lock::DirectoryLock;
+use crate::directory_lock::{DirectoryLock, is_local_filesystem};
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{create_directories, run_in_parallel};
 use crate::filesystem::DurabilityCache;
@@ -275,4 +276,19 @@ fn split_file_name(path: &Path) -> (&str, &str) {
         .unwrap_or_default();
     let name = name.strip_suffix(".tmp").unwrap_or(name);
     name.split_once('.').unwrap_or((name, ""))
+}
+
+/// Some file systems have no fsync, and an unlistable directory cannot be synced. A server may refuse
+/// to sync a read-only mount, whereas a local file system does that only after it has dropped writes.
+pub(super) fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderError> {
+    let is_remote = |file: File| {
+        let status = rustix::fs::fstatfs(&file);
+        !is_local_filesystem(&file)
+            && status.is_ok_and(|status| status.f_type != libc::OVERLAYFS_SUPER_MAGIC)
+    };
+    match result.as_ref().map_err(io::Error::kind) {
+        Err(ErrorKind::InvalidInput | ErrorKind::PermissionDenied) => Ok(()),
+        Err(ErrorKind::ReadOnlyFilesystem) if File::open(path).is_ok_and(is_remote) => Ok(()),
+        _ => Ok(result.context("sync", path)?),
+    }
 }

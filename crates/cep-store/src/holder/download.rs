@@ -12,7 +12,6 @@ use cep_proof::{Anchors, Block, GROUP_LEVEL, ProofError, Tree, VerifiedBlock};
 use parking_lot::Mutex;
 
 use super::error::HolderError;
-use super::pinned::FetchBlocks;
 use super::progress::{ProgressClock, record_progress};
 
 /// A block has at most this many groups, and a pull ends with the block that reaches it: 1 MiB.
@@ -20,6 +19,29 @@ const GROUPS_PER_PULL: usize = 64;
 /// Each thread has one pull in flight, and verifies and writes its response.
 const THREAD_COUNT: usize = 4;
 const _: () = assert!(2 * GROUPS_PER_PULL <= MAX_PULL_BLOCK_COUNT);
+
+/// A blocking client of the holders of one version.
+pub trait FetchBlocks {
+    /// Returns one of `holders`, which are in order of preference, and the unverified payload of each
+    /// of `blocks` from it. Returns `None` if none of them answers.
+    fn fetch_blocks(
+        &mut self,
+        holders: &[NodeId],
+        blocks: Vec<BlockRequest>,
+    ) -> Option<(NodeId, Vec<bytes::Bytes>)>;
+
+    /// Records that a block from `holder` has passed its proof.
+    fn report_verified_block(&mut self, _holder: NodeId) {}
+
+    /// Waits until `holder` has checked its copy of `block`, which may repair its hashes.
+    fn report_failed_proof(&mut self, holder: NodeId, block: &BlockRequest);
+
+    /// Returns true, after a short delay, if a holder has reported a blocked file since the last call,
+    /// and that file may still recover.
+    fn wait_for_blocked_files(&mut self) -> bool {
+        false
+    }
+}
 
 /// Some groups of the segment that the caller knows as `index`.
 pub(super) struct SegmentGroups<'a> {

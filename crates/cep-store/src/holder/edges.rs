@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 
 use cep_layout::{Extent, GROUP_BYTES};
 
-use super::binding::EDGES_EXTENSION;
 use super::error::HolderError;
-use super::pinned::{MAX_RESERVED_BYTES, check_free_space};
+use super::file_names::EDGES_EXTENSION;
+use super::free_space::{MAX_RESERVED_BYTES, check_free_space};
 use crate::files::{get_parent_directory, sync_file};
 use crate::io_error::IoContext;
 

@@ -10,19 +10,18 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
 
 use rayon::prelude::*;
 
-use super::directory::NodeDirectory;
+use super::directory::{NodeDirectory, ignore_unsupported};
 use super::error::HolderError;
+use super::file_names::{RECORD_EXTENSION, is_current_sync_record};
 use super::groups::{fold_groups, hash_opened_groups, list_groups};
-use super::parts::Part;
+use super::part::Part;
 use super::progress::run_steps_in_parallel;
-use super::scan::ScannedFile;
+use super::scanned_file::ScannedFile;
 use super::scrub::direct_file::DirectFile;
 use super::source_file::SourceFile;
-use crate::directory_lock::{BOOT_ID, is_local_filesystem};
 use crate::files::{
     close_file, evict_clean_pages, get_parent_directory, sync_directory, sync_file, sync_filesystem,
 };
@@ -35,9 +34,6 @@ const MAX_SEPARATELY_SYNCED_FILE_COUNT: usize = 256;
 const MAX_RECORD_BYTES: u64 = 10 << 24;
 /// Gets a copy of each record, for the publishers of this host's other nodes.
 const HOST_RECORD_DIRECTORY: &str = "/dev/shm";
-
-static RECORD_EXTENSION: LazyLock<String> =
-    LazyLock::new(|| format!("unsynced-{}", BOOT_ID.as_deref().unwrap_or_default()));
 
 /// Makes `files` durable, or leaves a record of their inodes beside `staged_path`.
 pub(super) fn sync_with_record(
@@ -68,12 +64,6 @@ fn create_host_record(inodes: &[u64]) -> io::Result<PathBuf> {
     let name = format!("cep-{:016x}.{}", rand::random::<u64>(), *RECORD_EXTENSION);
     let path = Path::new(HOST_RECORD_DIRECTORY).join(name);
     create_record(&path, inodes).map(|()| path)
-}
-
-/// Returns whether `path` names a record that was created since the last boot.
-pub(super) fn is_current_sync_record(path: &Path) -> bool {
-    path.extension()
-        .is_some_and(|extension| *extension == **RECORD_EXTENSION)
 }
 
 /// Returns the inodes in the record at `path`. A sync that is still running counts too, because it
@@ -209,19 +199,4 @@ fn sync_filesystems(directories: &BTreeSet<&Path>) -> Result<bool, HolderError> 
         }
     }
     Ok(true)
-}
-
-/// Some file systems have no fsync, and an unlistable directory cannot be synced. A server may refuse
-/// to sync a read-only mount, whereas a local file system does that only after it has dropped writes.
-pub(super) fn ignore_unsupported(result: io::Result<()>, path: &Path) -> Result<(), HolderError> {
-    let is_remote = |file: File| {
-        let status = rustix::fs::fstatfs(&file);
-        !is_local_filesystem(&file)
-            && status.is_ok_and(|status| status.f_type != libc::OVERLAYFS_SUPER_MAGIC)
-    };
-    match result.as_ref().map_err(io::Error::kind) {
-        Err(ErrorKind::InvalidInput | ErrorKind::PermissionDenied) => Ok(()),
-        Err(ErrorKind::ReadOnlyFilesystem) if File::open(path).is_ok_and(is_remote) => Ok(()),
-        _ => Ok(result.context("sync", path)?),
-    }
 }

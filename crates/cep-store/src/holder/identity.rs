@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
-use std::time::UNIX_EPOCH;
 
 use cep_layout::{RangeSet, VersionId};
 use cep_messages::published_files::PublishedFiles;
 use cep_messages::replication::FileIdentity;
 
+use super::known_file::KnownFile;
 use super::segment::HeldSegment;
 use super::store::HolderStore;
 use super::version::HeldVersion;
@@ -20,29 +20,6 @@ pub(super) struct FilesystemCache {
     /// By device number.
     uuids: BTreeMap<u64, Option<u128>>,
     durabilities: DurabilityCache,
-}
-
-/// The identity of a published file, and the device number that it had.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct KnownFile {
-    identity: FileIdentity,
-    device: u64,
-}
-
-impl KnownFile {
-    fn new(metadata: &Metadata, filesystem_uuid: Option<u128>) -> Self {
-        let birth_time = metadata.created().ok();
-        let birth_time = birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let identity = FileIdentity {
-            inode: metadata.ino(),
-            birth_time: birth_time
-                .filter(|time| !time.is_zero())
-                .map(|time| time.as_millis() as u64),
-            filesystem_uuid,
-        };
-        let device = metadata.dev();
-        Self { identity, device }
-    }
 }
 
 impl HolderStore {

@@ -20,11 +20,11 @@ use cep_messages::publication::{PublicationId, PublicationState};
 
 use super::directory::NodeDirectory;
 use super::error::HolderError;
+use super::file_names::{MARKER_EXTENSION, parse_marker_path};
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{append_suffix, ignore_not_found, sync_file, write_atomically};
 use crate::io_error::{IoContext, IoError};
 
-const MARKER_EXTENSION: &str = "marker";
 /// A seal starts over if a publisher takes longer than this from its acknowledgement to its outcome.
 const OUTCOME_TIMEOUT: Duration = Duration::from_millis(200);
 const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -37,7 +37,7 @@ const WITHDRAWN: u8 = b'w';
 /// The publisher's side of a marker. Dropping it records an interruption.
 pub struct PublicationMarker {
     file: File,
-    path: PathBuf,
+    pub(super) path: PathBuf,
     /// What `drop` writes. Without a failure, it removes the marker.
     failure: Option<u8>,
     is_prepared: bool,
@@ -200,13 +200,6 @@ impl Markers {
             Some(_) => PublicationState::Undecided,
         }
     }
-}
-
-/// Returns the publication of `path`, if that has the name of a marker.
-pub(super) fn parse_marker_path(path: &Path) -> Option<PublicationId> {
-    let is_marker = path.extension()? == MARKER_EXTENSION;
-    let stem = path.file_stem().filter(|_| is_marker)?.to_str()?;
-    u64::from_str_radix(stem, 16).ok().map(PublicationId)
 }
 
 fn list_incoming(directory: &NodeDirectory) -> Result<Vec<PathBuf>, HolderError> {

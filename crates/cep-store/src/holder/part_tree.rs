@@ -13,7 +13,8 @@ use super::groups::{
     find_differences, fold_groups, format_groups, get_group_bytes, hash_groups,
     hash_readable_groups, list_groups, read_groups, split_into_reads,
 };
-use super::parts::{Part, PartEntry};
+use super::part::Part;
+use super::parts::PartEntry;
 use super::progress::record_progress;
 use super::source_file::{SourceReader, append_subset};
 use crate::io_error::IoContext;

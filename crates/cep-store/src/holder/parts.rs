@@ -11,17 +11,17 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::{Extent, MAX_SEGMENT_BYTES};
-use cep_messages::publication::{PartNumber, PartSummary, PublicationId};
+use cep_messages::publication::{PartNumber, PublicationId};
 use serde::{Deserialize, Serialize};
 
 use super::error::HolderError;
+use super::file_names::parse_part_number;
 use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
+use super::part::Part;
 use super::preserved::{preserve_parts, read_preserved_indexes};
 use super::progress::{record_progress, run_steps_in_parallel};
-use super::scan::parse_part_number;
-use super::source_file::SourceFile;
 use crate::files::{
     copy_file, create_directories, get_parent_directory, sync_directory, sync_file,
 };
@@ -30,15 +30,6 @@ use crate::io_error::IoContext;
 const PARTS_EXTENSION: &str = "parts";
 /// The group hashes of each part with several groups, in ascending order and without holes.
 pub(super) const HASHES_EXTENSION: &str = "hashes";
-
-/// Published bytes of one file.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Part {
-    pub summary: PartSummary,
-    pub source: SourceFile,
-    /// The position of its group hashes in the publication's hash file.
-    pub hashes_offset: u64,
-}
 
 /// The result of one run of `cep publish`.
 #[derive(Serialize, Deserialize)]

@@ -13,16 +13,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord};
-use cep_messages::pull::BlockRequest;
 use cep_proof::VerifiedBlock;
 
-use super::binding::{
-    BoundSegment, DATA_EXTENSION, REPAIR_EXTENSION, SealedRecords, TREES_EXTENSION,
-};
+use super::binding::{BoundSegment, SealedRecords};
 use super::directory::NodeDirectory;
-use super::download::{Download, SegmentGroups};
+use super::download::{Download, FetchBlocks, SegmentGroups};
 use super::error::HolderError;
+use super::file_names::{DATA_EXTENSION, REPAIR_EXTENSION, TREES_EXTENSION};
 use super::fragment::Fragment;
+use super::free_space::{MAX_RESERVED_BYTES, check_free_space};
 use super::groups::{get_group_bytes, list_groups};
 use super::scrub::SkippedCopies;
 use super::source_file::SourceFile;
@@ -31,39 +30,12 @@ use super::stored_tree::StoredTree;
 use crate::files::{get_parent_directory, sync_directory, sync_file, write_file};
 use crate::io_error::IoContext;
 
-/// Pinned copies leave a twentieth of their file system free. Unless automatic repair makes them,
-/// this much suffices.
-pub(super) const MAX_RESERVED_BYTES: u64 = 1 << 30;
-
 /// Where a download of pinned copies gets its bytes, and how much space it may use.
 pub struct PinOptions {
     pub sources: Vec<NodeId>,
     /// The segments that are downloaded even if the node has an intact copy.
     pub shared_segments: RangeSet,
     pub is_repair: bool,
-}
-
-/// A blocking client of the holders of one version.
-pub trait FetchBlocks {
-    /// Returns one of `holders`, which are in order of preference, and the unverified payload of each
-    /// of `blocks` from it. Returns `None` if none of them answers.
-    fn fetch_blocks(
-        &mut self,
-        holders: &[NodeId],
-        blocks: Vec<BlockRequest>,
-    ) -> Option<(NodeId, Vec<bytes::Bytes>)>;
-
-    /// Records that a block from `holder` has passed its proof.
-    fn report_verified_block(&mut self, _holder: NodeId) {}
-
-    /// Waits until `holder` has checked its copy of `block`, which may repair its hashes.
-    fn report_failed_proof(&mut self, holder: NodeId, block: &BlockRequest);
-
-    /// Returns true, after a short delay, if a holder has reported a blocked file since the last call,
-    /// and that file may still recover.
-    fn wait_for_blocked_files(&mut self) -> bool {
-        false
-    }
 }
 
 /// A segment and its positions in the two files.
@@ -77,7 +49,7 @@ struct StagedSegment {
 /// Verified and synced copies that are not bound yet. A store has at most one at a time. Dropping
 /// it removes its files.
 pub struct StagedCopies {
-    directory: NodeDirectory,
+    pub(super) directory: NodeDirectory,
     segments: Vec<StagedSegment>,
     is_repair: bool,
     /// The sources that have not answered a pull.
@@ -286,28 +258,4 @@ impl Drop for StagedCopies {
     fn drop(&mut self) {
         self.directory.remove_pinning_files();
     }
-}
-
-pub(super) fn check_free_space(
-    directory: &Path,
-    content: &'static str,
-    required_bytes: u64,
-    max_reserved_bytes: u64,
-) -> Result<(), HolderError> {
-    let status = rustix::fs::statvfs(directory).map_err(std::io::Error::from);
-    let status = status.context("access", directory)?;
-    // Like `df`, this omits the blocks that only root may use.
-    let usable_count = status.f_blocks.saturating_sub(status.f_bfree) + status.f_bavail;
-    let reserved_bytes = (usable_count * status.f_frsize / 20).min(max_reserved_bytes);
-    let available_bytes = (status.f_bavail * status.f_frsize).saturating_sub(reserved_bytes);
-    // Some FUSE file systems report no size.
-    if status.f_blocks == 0 || required_bytes <= available_bytes {
-        return Ok(());
-    }
-    Err(HolderError::NoSpace {
-        directory: directory.to_owned(),
-        content,
-        required_bytes,
-        available_bytes,
-    })
 }

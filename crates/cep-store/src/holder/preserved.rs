@@ -12,18 +12,15 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 
 use super::error::HolderError;
+use super::file_names::{COPY_PREFIX, PRESERVE_EXTENSION};
+use super::free_space::{MAX_RESERVED_BYTES, check_free_space};
 use super::index_file::read_index;
-use super::parts::Part;
-use super::pinned::{MAX_RESERVED_BYTES, check_free_space};
+use super::part::Part;
 use super::progress::{record_progress, run_steps_in_parallel};
 use super::source_file::{Fingerprint, SourceFile};
 use crate::files::{get_parent_directory, sync_file};
 use crate::io_error::IoContext;
 
-/// The indexes of the parts to preserve, beside a publication in `incoming`.
-pub(super) const PRESERVE_EXTENSION: &str = "preserve";
-/// Precedes the index of the part in the extension of a copy.
-pub(super) const COPY_PREFIX: &str = "preserved-";
 const COPY_STEP_BYTES: u64 = 8 << 20;
 
 /// Returns the indexes of the parts to preserve of the publication at `incoming_path`, if it is appendable.

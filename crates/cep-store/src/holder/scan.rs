@@ -14,15 +14,14 @@ use walkdir::{DirEntry, WalkDir};
 use super::appends::Appends;
 use super::directory::NodeDirectory;
 use super::error::HolderError;
+use super::file_names::PART_SEPARATOR;
 use super::progress::{check_not_cancelled, record_progress};
+use super::scanned_file::ScannedFile;
 use super::source_file::{Fingerprint, SourceFile};
 use crate::io_error::{IoContext, IoError};
 
 /// A smaller directory is listed completely before its version is created.
 const LARGE_DIRECTORY_FILE_COUNT: usize = 32;
-
-/// Precedes the part number at the end of a description.
-const PART_SEPARATOR: &str = " as part ";
 
 /// What to publish.
 #[derive(Clone, Debug, Default)]
@@ -44,16 +43,6 @@ pub struct PublicationSource {
     pub follow_external_links: bool,
     /// Set if the files will be appended to after the seal. The node then copies what that rewrites.
     pub appends: Option<Appends>,
-}
-
-/// The published bytes of one file.
-pub(super) struct ScannedFile {
-    pub name: String,
-    pub file_length: u64,
-    pub extent: Extent,
-    pub source: SourceFile,
-    /// The node copies the bytes before this offset.
-    pub preserved_end: u64,
 }
 
 /// The files of a publication, in the order of their names.
@@ -282,49 +271,6 @@ impl PublicationSource {
             description += &format!("{PART_SEPARATOR}{part}");
         }
         description
-    }
-}
-
-/// Returns the part number in a stored `description`. A path or name there ends with a quote, so it
-/// is never taken for one.
-pub(super) fn parse_part_number(description: &str) -> Option<PartNumber> {
-    description.rsplit_once(PART_SEPARATOR)?.1.parse().ok()
-}
-
-impl ScannedFile {
-    /// Restricts the extent to `patterns`, whose offsets are those of the source file.
-    fn select<'a>(
-        &mut self,
-        patterns: impl IntoIterator<Item = &'a Pattern>,
-    ) -> Result<(), LayoutError> {
-        let SourceFile {
-            path,
-            offset,
-            fingerprint,
-            ..
-        } = &self.source;
-        let shift = |pattern: &Pattern| {
-            let (end, length) = (pattern.end(), fingerprint.length);
-            if end > length {
-                return Err(LayoutError::PastEnd {
-                    file: path.display().to_string(),
-                    end,
-                    length,
-                });
-            }
-            Pattern::new(
-                pattern.offset() + offset,
-                pattern.length(),
-                pattern.dimensions().to_vec(),
-            )
-        };
-        let patterns: Vec<_> = patterns.into_iter().map(shift).collect::<Result<_, _>>()?;
-        self.extent = Extent::from_patterns(patterns)?;
-        if self.extent.is_empty() {
-            Err(LayoutError::EmptySelection)
-        } else {
-            Ok(())
-        }
     }
 }
 

@@ -17,16 +17,23 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::unsaved_hashes::UnsavedHashes;
 use self::verified_source::VerifiedSource;
-use super::binding::{BoundSegment, EDGES_EXTENSION};
-use super::check::FailedReads;
+use super::binding::BoundSegment;
 use super::check_lock::CheckLock;
 use super::file_cache::FileCache;
+use super::file_names::EDGES_EXTENSION;
 use super::fragment::Fragment;
 use super::groups::get_covering_groups;
-use super::identity::KnownFile;
+use super::known_file::KnownFile;
 use super::open_file::{ModalReader, ReadMode, is_disk_error};
 use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
+
+/// The reads of a segment's checks that have failed, and may succeed later.
+#[derive(Default)]
+pub(super) struct FailedReads {
+    pub(super) groups: RangeSet,
+    pub(super) includes_tree: bool,
+}
 
 /// Identifies a node's copy of a segment by the segment and the number of its binding. A node has
 /// several copies if it has fragments, or the same bytes in several files.

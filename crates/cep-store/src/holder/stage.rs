@@ -13,15 +13,17 @@ use rayon::prelude::*;
 
 use super::directory::NodeDirectory;
 use super::error::HolderError;
+use super::file_names::PRESERVE_EXTENSION;
 use super::file_sync::{check_written_back, sync_with_record};
 use super::groups::{fold_groups, hash_groups, list_groups};
 use super::index_file::write_index;
-use super::parts::{HASHES_EXTENSION, Part, Publication};
-use super::preserved::PRESERVE_EXTENSION;
+use super::part::Part;
+use super::parts::{HASHES_EXTENSION, Publication};
 use super::progress::record_progress;
 use super::recent_change::{may_have_running_write, wait_for_timestamp_intervals};
 use super::run_on_all_cores;
-use super::scan::{Scan, ScannedFile};
+use super::scan::Scan;
+use super::scanned_file::ScannedFile;
 use crate::files::sync_file;
 use crate::io_error::IoContext;
 

@@ -17,13 +17,13 @@ use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::Anchors;
 use parking_lot::{Mutex, RwLock};
 
-use super::chains::{CHAIN_FILE_NAME, LayerTable};
 use super::check::CheckScope;
 use super::combined_block::{BlockShares, read_combined_block};
 use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::file_cache::FileCache;
 use super::groups::get_covering_groups;
+use super::layer_table::{CHAIN_FILE_NAME, LayerTable};
 use super::marker::Markers;
 use super::open_file::ReadMode;
 use super::parts::has_publications;
@@ -32,11 +32,20 @@ use super::segment::{CopyKey, HeldSegment};
 use super::source_file::FileAbsences;
 use super::uncached_block::{BlockFile, CacheMiss, UncachedBlock};
 use super::version::{HeldVersion, read_index_if_readable};
-use super::volatility::CountedCopies;
 use crate::BlockSource;
 use crate::directory_lock::DirectoryLock;
 use crate::filesystem::DurabilityCache;
 use crate::io_error::IoContext;
+
+/// Which copies of a node count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CountedCopies {
+    /// The data directory is volatile.
+    None,
+    Durable,
+    /// The operator has declared volatile storage as sufficient.
+    All,
+}
 
 /// The copy from which a block is read.
 pub struct BlockLocation {

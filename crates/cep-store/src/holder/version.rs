@@ -9,11 +9,12 @@ use std::sync::Arc;
 use cep_layout::{SegmentId, VersionInfo};
 use serde::de::DeserializeOwned;
 
-use super::binding::{
-    BACKUP_EXTENSION, Binding, BoundSegment, DATA_EXTENSION, EDGES_EXTENSION, MIRROR_EXTENSION,
-    REPAIR_EXTENSION, SEGMENTS_EXTENSION, TREES_EXTENSION,
-};
+use super::binding::{Binding, BoundSegment};
 use super::error::HolderError;
+use super::file_names::{
+    BACKUP_EXTENSION, DATA_EXTENSION, EDGES_EXTENSION, MIRROR_EXTENSION, REPAIR_EXTENSION,
+    SEGMENTS_EXTENSION, TREES_EXTENSION,
+};
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use super::segment::{CopyKey, Health, HeldSegment};
 use crate::files::ignore_not_found;

@@ -11,19 +11,9 @@ use cep_layout::{RangeSet, VersionId};
 use super::error::HolderError;
 use super::groups::list_groups;
 use super::segment::HeldSegment;
-use super::store::HolderStore;
+use super::store::{CountedCopies, HolderStore};
 use super::version::HeldVersion;
 use crate::filesystem::DurabilityCache;
-
-/// Which copies of a node count.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CountedCopies {
-    /// The data directory is volatile.
-    None,
-    Durable,
-    /// The operator has declared volatile storage as sufficient.
-    All,
-}
 
 impl HolderStore {
     /// Makes every copy count, also one in memory.

@@ -9,7 +9,7 @@ mod surplus;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
@@ -17,16 +17,16 @@ use cep_messages::publication::{
     ChainEnd, LayoutHash, PartIndex, PartPage, PublicationId, PublicationState,
 };
 use cep_messages::repair::PinnedBinding;
+use cep_messages::replication::RunId;
 use rayon::prelude::*;
 
-use self::index_check::CheckedBindings;
-use self::removal::Orphans;
-use super::binding::{Assignments, Binding, EDGES_EXTENSION, SealedRecords, check_binding_space};
-use super::chains::CHAIN_FILE_NAME;
+use super::binding::{Assignments, Binding, SealedRecords, check_binding_space};
 use super::error::HolderError;
+use super::file_names::EDGES_EXTENSION;
 use super::file_sync::sync_changed_file;
 use super::fragment::FetchBlock;
 use super::index_file::{read_index, write_index};
+use super::layer_table::CHAIN_FILE_NAME;
 use super::part_tree::PartTree;
 use super::parts::{
     HASHES_EXTENSION, PartEntry, PartTable, Publication, adopt_publication, discard_publications,
@@ -46,12 +46,25 @@ use crate::io_error::IoContext;
 /// A page of parts ends with the part that exceeds this size.
 const PART_PAGE_BYTES: usize = 2 << 20;
 
+pub(super) struct PreparedDeletion {
+    version: VersionId,
+    segments: RangeSet,
+    run: RunId,
+}
+
+/// The sealed version of each directory in `orphaned` that has been read, if it has one.
+pub(super) type Orphans = BTreeMap<PathBuf, Option<VersionInfo>>;
+
+/// The bindings of one version that each run has checked. An index can describe the segments of
+/// hundreds of tasks, so only the first of them reads all of it.
+pub(super) type CheckedBindings = BTreeMap<RunId, BTreeSet<u64>>;
+
 /// The only writer of a store's publications and bindings.
 pub struct HolderWriter {
     store: Arc<HolderStore>,
     checked_bindings: BTreeMap<VersionId, CheckedBindings>,
     orphans: Orphans,
-    prepared_deletion: Option<surplus::PreparedDeletion>,
+    prepared_deletion: Option<PreparedDeletion>,
     /// The parts of the versions that are being sealed. A [`PartIndex`] refers to this table.
     tables: BTreeMap<VersionId, PartTable>,
     /// The versions with publications of an earlier process. A power loss since then may have kept a

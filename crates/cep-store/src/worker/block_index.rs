@@ -8,9 +8,18 @@ use std::sync::Arc;
 
 use cep_layout::{RangeSet, RequestLayout, SegmentId};
 
-use super::final_check::Evidence;
 use super::journal::Location;
 use super::leaf_spans::Spans;
+use super::write_checksum::WriteChecksum;
+
+/// The cheapest way to show that the payload still has a block.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Evidence {
+    /// Its file has had a write monitor since before the block was written or read.
+    Monitor,
+    Checksum(WriteChecksum),
+    MerkleTree,
+}
 
 /// A journal record with held leaves.
 #[derive(Clone, Debug)]

@@ -7,12 +7,11 @@ use std::sync::atomic::Ordering;
 use cep_layout::SegmentRecord;
 
 use super::WorkerStore;
-use super::block_index::Entry;
+use super::block_index::{Entry, Evidence};
 use super::error::StoreError;
 use super::fingerprint::Baseline;
 use super::payload::Payload;
 use super::reverify::EntryDamage;
-use super::write_checksum::WriteChecksum;
 use crate::holder::progress::{record_progress, run_steps_in_parallel};
 
 /// The blocks of one parallel step. A small output has too few steps to start a thread.
@@ -20,15 +19,6 @@ const STEP_BLOCK_COUNT: usize = 16;
 /// Timestamps that change during this many passes, which all find the right bytes, do not indicate
 /// writes. A file server or a backup program may be setting them.
 pub(super) const MAX_PASS_COUNT: usize = 3;
-
-/// The cheapest way to show that the payload still has a block.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Evidence {
-    /// Its file has had a write monitor since before the block was written or read.
-    Monitor,
-    Checksum(WriteChecksum),
-    MerkleTree,
-}
 
 /// Which kinds of [`Evidence`] a pass accepts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

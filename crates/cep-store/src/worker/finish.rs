@@ -3,26 +3,14 @@
 use std::fs::{self, File};
 use std::path::Path;
 
-use super::WorkerStore;
 use super::error::StoreError;
 use super::existing_output::Comparison;
 use super::payload::Payload;
 use super::state::{OutputLock, get_metadata, remove_path};
 use super::write_hints::PageScope;
+use super::{Durability, WorkerStore};
 use crate::files::{get_parent_directory, sync_directory, sync_file, write_file};
 use crate::io_error::IoContext;
-
-/// What has been fsynced. Its mutex serializes `sync` and `finish`.
-#[derive(Default)]
-pub(super) struct Durability {
-    /// The generation of the block index that the last fsync covered.
-    generation: u64,
-    is_request_synced: bool,
-    /// After a failed fsync the kernel may drop dirty pages and let the next fsync succeed.
-    has_failed: bool,
-    is_damage_marker_removed: bool,
-    is_finished: bool,
-}
 
 impl WorkerStore {
     /// Makes the request and its ID durable. It must precede the report of an acknowledgement.

@@ -26,6 +26,7 @@
 //! directories. That rename is the commit point.
 
 mod block_index;
+mod block_store;
 mod blocks;
 mod cancellation;
 mod claim;
@@ -48,22 +49,26 @@ mod partial;
 mod payload;
 mod previous_state;
 mod record;
+mod reuse_queue;
 mod reverify;
 mod state;
 mod tree_payload;
+mod unverified;
 mod update;
 mod view;
 mod window;
+mod window_payload;
 mod write_checksum;
 mod write_hints;
 mod write_monitor;
 mod writer_token;
 mod writing;
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
-use cep_layout::{RequestId, RequestLayout};
+use cep_layout::{FileId, RangeSet, RequestId, RequestLayout};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::cancellation::Cancellation;
@@ -79,11 +84,46 @@ pub use self::state::{
 pub use self::writing::AgentBlock;
 
 use self::block_index::BlockIndex;
-use self::finish::Durability;
 use self::journal::Journal;
 use self::payload::Payload;
 use self::record::RecordCache;
-use self::reverify::Unverified;
+use self::reuse_queue::ReuseQueue;
+use self::state::StatePaths;
+use self::unverified::Unverified;
+
+pub(super) struct EarlierOutput {
+    /// Reads the output. It holds every recorded block, of which only a check tells whether it is intact.
+    pub store: WorkerStore,
+    /// Whether its state is still in `request` and `journal`.
+    pub is_stored_request: bool,
+    request: StoredRequest,
+    paths: StatePaths,
+    /// The packed offsets of the files that existed at the start. The user may have deleted others.
+    present_bytes: RangeSet,
+}
+
+/// What the store of an update has beside that of any request.
+pub(super) struct Update {
+    earlier: EarlierOutput,
+    /// The files of the payload that are hard links.
+    linked_files: HashSet<FileId>,
+    /// The first of those in which a check has found a wrong byte.
+    modified_file: OnceLock<FileId>,
+    queue: Mutex<ReuseQueue>,
+    are_probes_abandoned: AtomicBool,
+}
+
+/// What has been fsynced. Its mutex serializes `sync` and `finish`.
+#[derive(Default)]
+pub(super) struct Durability {
+    /// The generation of the block index that the last fsync covered.
+    generation: u64,
+    is_request_synced: bool,
+    /// After a failed fsync the kernel may drop dirty pages and let the next fsync succeed.
+    has_failed: bool,
+    is_damage_marker_removed: bool,
+    is_finished: bool,
+}
 
 /// The verified data of one request. Methods block on disk I/O unless they say otherwise, and may
 /// be called from several threads.
@@ -103,7 +143,7 @@ pub struct WorkerStore {
     write_gate: RwLock<bool>,
     is_check_cancelled: AtomicBool,
     /// Set if the request updates an earlier output.
-    update: Option<Box<update::Update>>,
+    update: Option<Box<Update>>,
 }
 
 impl WorkerStore {

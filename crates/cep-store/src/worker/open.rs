@@ -10,12 +10,14 @@ use super::error::StoreError;
 use super::existing_output::ExistingOutput;
 use super::journal::Journal;
 use super::payload::Payload;
-use super::reverify::{Damage, Unverified};
+use super::reverify::Damage;
 use super::state::{
-    OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata, open_for_update, remove_path,
+    OutputForm, OutputLock, StatePaths, StoredRequest, evict_state_file, get_metadata,
+    is_request_on_disk, open_for_update, remove_path,
 };
+use super::unverified::Unverified;
 use super::update::Opening;
-use crate::files::{evict_cached_pages, ignore_not_found};
+use crate::files::ignore_not_found;
 use crate::io_error::IoContext;
 
 /// What [`verify_output`] has checked an output against.
@@ -336,8 +338,10 @@ impl WorkerStore {
     ) -> Result<Self, StoreError> {
         let read_records = |skips_unreadable_pages| {
             let file = journal_file.try_clone().context("open", &paths.journal)?;
-            let mut unverified = Unverified::default();
-            unverified.has_read_error = skips_unreadable_pages;
+            let mut unverified = Unverified {
+                has_read_error: skips_unreadable_pages,
+                ..Unverified::default()
+            };
             let journal = Journal::replay(
                 file,
                 &paths.journal,
@@ -402,22 +406,6 @@ fn check_no_defect(paths: &StatePaths, defect: Option<String>) -> Result<(), Sto
         let path = paths.output.clone();
         Err(StoreError::OutputMismatch { path, reason })
     })
-}
-
-/// Returns whether the request file is intact on the disk, and not only in the page cache.
-pub(super) fn is_request_on_disk(paths: &StatePaths) -> Result<bool, StoreError> {
-    evict_state_file(paths, &paths.request)?;
-    Ok(StoredRequest::load(&paths.request)?.is_some())
-}
-
-/// Makes later reads of the file at `path`, if it exists, return what the disk has.
-pub(super) fn evict_state_file(paths: &StatePaths, path: &Path) -> Result<(), StoreError> {
-    if let Some(file) = ignore_not_found(File::open(path)).context("open", path)?
-        && file.metadata().context("stat", path)?.len() > 0
-    {
-        evict_cached_pages(&file, || paths.mark_damaged()).context("fsync", path)?;
-    }
-    Ok(())
 }
 
 fn check_form(request: &StoredRequest) -> Result<(), StoreError> {

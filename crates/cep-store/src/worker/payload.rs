@@ -13,7 +13,7 @@ use super::memory_payload::{MemoryPayload, SharedBytes};
 use super::packed_payload::{PackedPayload, PartialPayload};
 use super::state::{OutputForm, StatePaths, StoredRequest, get_metadata, remove_path};
 use super::tree_payload::TreePayload;
-use super::window::WindowPayload;
+use super::window_payload::WindowPayload;
 use super::write_hints::PageScope;
 use crate::io_error::IoContext;
 

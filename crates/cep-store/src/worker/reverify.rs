@@ -1,19 +1,16 @@
 //! Hashes stored blocks again: those of an earlier run, and those that a receiver has rejected.
 
-use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use cep_layout::{FileId, RangeSet, RequestLayout, SegmentId, SegmentRecord, intersect_ranges};
+use cep_layout::{RangeSet, RequestLayout, SegmentId, SegmentRecord, intersect_ranges};
 use cep_proof::{GROUP_LEVEL, Tree, TreeSource, get_leaf_bytes};
 
 use super::WorkerStore;
-use super::block_index::Entry;
+use super::block_index::{Entry, Evidence};
 use super::edges::SeparatedBytes;
 use super::error::StoreError;
-use super::final_check::Evidence;
 use super::journal::Location;
-use super::leaf_spans::Spans;
 use super::payload::Payload;
 use super::record::{Record, SegmentExtents};
 use super::view::View;
@@ -34,22 +31,6 @@ pub struct Reverified {
     pub requested_bytes: u64,
 }
 
-/// The records of earlier runs that have not been hashed again.
-#[derive(Default)]
-pub(super) struct Unverified {
-    /// In journal order. The newest is verified first, as it supersedes a damaged older one.
-    records: Vec<(SegmentId, Location)>,
-    spans: BTreeMap<SegmentId, RangeSet>,
-    /// Whether the journal has any record, even one of another request.
-    pub has_records: bool,
-    /// The existing output, which may have recorded bytes that the payload lacks.
-    pub output: Option<Payload>,
-    /// Whether bytes of `output` have differed from their checksums.
-    pub is_output_modified: bool,
-    /// Whether a part of the journal, or a recorded block, was unreadable.
-    pub has_read_error: bool,
-}
-
 /// Why the bytes of a record, which are present, are not intact.
 pub(super) enum Damage {
     Mismatch,
@@ -58,7 +39,7 @@ pub(super) enum Damage {
 
 /// The held leaves of an entry that are not intact.
 pub(super) struct EntryDamage {
-    leaves: RangeSet,
+    pub(super) leaves: RangeSet,
     /// The entry of the other leaves.
     remainder: Option<Entry>,
     pub read_error: Option<io::Error>,
@@ -73,63 +54,6 @@ struct HashedBlock {
     damage: Option<Damage>,
     /// Whether a mismatch cannot be due to the record, which may be that of another request.
     has_wrong_bytes: bool,
-}
-
-impl Unverified {
-    /// Returns whether all records and their blocks have been read without an error.
-    pub fn is_fully_read(&self) -> bool {
-        self.records.is_empty() && !self.has_read_error
-    }
-
-    /// Returns the number of requested bytes that the records cover.
-    pub fn count_bytes(&self, layout: &RequestLayout) -> u64 {
-        let count = |(&segment, spans)| Spans { layout, segment }.count_bytes(spans);
-        self.spans.iter().map(count).sum()
-    }
-
-    /// Returns the files that have records.
-    pub fn list_files(&self, layout: &RequestLayout) -> Vec<FileId> {
-        let segments = self.spans.keys().filter_map(|&id| layout.get_segment(id));
-        let mut files = Vec::from_iter(segments.map(|segment| segment.file));
-        files.dedup();
-        files
-    }
-
-    /// Adds a replayed record, unless it cannot belong to `layout`.
-    pub fn add_record(&mut self, layout: &RequestLayout, location: Location, body: &[u8]) {
-        self.has_records = true;
-        if let Some((segment, leaves, _)) = Record::decode_head(layout, body) {
-            self.insert_record(layout, segment.id, location, &leaves);
-        }
-    }
-
-    pub fn insert_record(
-        &mut self,
-        layout: &RequestLayout,
-        segment: SegmentId,
-        location: Location,
-        leaves: &RangeSet,
-    ) {
-        self.records.push((segment, location));
-        let spans = self.spans.entry(segment).or_default();
-        *spans = spans.union(&Spans { layout, segment }.widen(leaves));
-    }
-
-    pub fn get_spans(&self, segment: SegmentId) -> RangeSet {
-        self.spans.get(&segment).cloned().unwrap_or_default()
-    }
-
-    /// Removes the records of the segments that `is_selected` accepts, and returns them in journal order.
-    pub fn take_records(
-        &mut self,
-        is_selected: impl Fn(SegmentId) -> bool,
-    ) -> Vec<(SegmentId, Location)> {
-        self.spans.retain(|&segment, _| !is_selected(segment));
-        Vec::from_iter(
-            self.records
-                .extract_if(.., |(segment, _)| is_selected(*segment)),
-        )
-    }
 }
 
 impl WorkerStore {

@@ -13,12 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use super::cancellation::{Cancellation, Registration};
 use super::error::StoreError;
-use super::writer_token::WriterToken;
 use crate::checksummed_record::{append_record, parse_record};
 use crate::file_lock::{LockMode, try_lock_file, unlock_file};
 use crate::files::{
-    append_suffix, create_directories, get_parent_directory, ignore_not_found, write_atomically,
-    write_file,
+    append_suffix, create_directories, evict_cached_pages, get_parent_directory, ignore_not_found,
+    write_atomically, write_file,
 };
 use crate::fork_guard::UninheritedFile;
 use crate::io_error::IoContext;
@@ -34,6 +33,8 @@ pub(super) const MAX_NAME_BYTES: usize = 255;
 pub(super) const LOCK_NAME: &str = "lock";
 const STATE_SUFFIX: &str = ".cep";
 pub(super) const INDEX_SUFFIX: &str = ".index.json";
+
+pub(super) type WriterToken = [u8; 16];
 
 /// How the requested bytes are arranged in the output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -394,4 +395,20 @@ pub(super) fn remove_path(path: &Path) -> Result<(), StoreError> {
         }
         Some(_) => Ok(fs::remove_file(path).context("remove", path)?),
     }
+}
+
+/// Returns whether the request file is intact on the disk, and not only in the page cache.
+pub(super) fn is_request_on_disk(paths: &StatePaths) -> Result<bool, StoreError> {
+    evict_state_file(paths, &paths.request)?;
+    Ok(StoredRequest::load(&paths.request)?.is_some())
+}
+
+/// Makes later reads of the file at `path`, if it exists, return what the disk has.
+pub(super) fn evict_state_file(paths: &StatePaths, path: &Path) -> Result<(), StoreError> {
+    if let Some(file) = ignore_not_found(File::open(path)).context("open", path)?
+        && file.metadata().context("stat", path)?.len() > 0
+    {
+        evict_cached_pages(&file, || paths.mark_damaged()).context("fsync", path)?;
+    }
+    Ok(())
 }

@@ -16,6 +16,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use cep_layout::{FileId, FileRecord, RangeSet, RequestLayout};
@@ -23,10 +24,10 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
-use self::monitoring::TreeMonitor;
 use super::error::StoreError;
 use super::state::{is_file_at, remove_path};
 use super::write_hints::{PageScope, write_and_start_writeback};
+use super::write_monitor::WriteMonitor;
 use crate::files::{
     close_file, evict_cached_pages, evict_clean_pages, ignore_not_found, sync_filesystem,
 };
@@ -35,6 +36,14 @@ use crate::io_error::IoContext;
 
 /// With more unsynced files than this, one `syncfs` replaces the fsync of each where it can.
 const MAX_FSYNC_FILE_COUNT: usize = 64;
+
+pub(super) struct TreeMonitor {
+    monitor: WriteMonitor,
+    /// The inode of each file that has been tried, or `None` if it cannot be monitored.
+    inodes: Mutex<HashMap<FileId, Option<u64>>>,
+    /// Whether a write has gone to another inode than the monitored one.
+    has_replaced_file: AtomicBool,
+}
 
 pub(super) struct TreePayload {
     root: File,

@@ -15,8 +15,6 @@ use crate::io_error::IoContext;
 
 const COPY_STEP_BYTES: u64 = 1 << 20;
 
-pub(super) type WriterToken = [u8; 16];
-
 impl OutputLock {
     fn get_token_path(&self) -> PathBuf {
         self.paths.directory.join("writer")

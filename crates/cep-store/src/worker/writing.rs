@@ -11,10 +11,9 @@ use cep_proof::{
 use parking_lot::RwLockReadGuard;
 
 use super::WorkerStore;
-use super::block_index::Entry;
+use super::block_index::{Entry, Evidence};
 use super::edges::SeparatedBytes;
 use super::error::{StoreError, WriteError};
-use super::final_check::Evidence;
 use super::journal::Location;
 use super::leaf_spans::Spans;
 use super::record::{Record, are_leaves_selected};

@@ -1,6 +1,5 @@
 //! Functions that may block, and so run outside any task.
 
-use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,35 +8,11 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::Executor;
+use super::job::{Job, PENDING_JOB, QueueId, has_pending_job};
 use super::threads::{Activity, get_activity};
 
 /// The limit of one queue's jobs on the blocking threads of a runtime without an executor.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;
-
-pub(super) type QueueId = u64;
-
-pub(super) struct Job {
-    pub queue: QueueId,
-    pub may_block: bool,
-    pub function: Box<dyn FnOnce() + Send>,
-}
-
-thread_local! {
-    /// The job that this thread runs when its current task returns.
-    static PENDING_JOB: Cell<Option<Job>> = const { Cell::new(None) };
-}
-
-pub(super) fn take_pending_job() -> Option<Job> {
-    PENDING_JOB.take()
-}
-
-/// Returns whether a job waits for the current task, which should then yield.
-pub fn has_pending_job() -> bool {
-    let job = PENDING_JOB.take();
-    let is_pending = job.is_some();
-    PENDING_JOB.set(job);
-    is_pending
-}
 
 impl Executor {
     fn add_job(&'static self, job: Job) {

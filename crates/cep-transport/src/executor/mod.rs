@@ -13,6 +13,7 @@
 //!
 //! The lock of the executor is taken last. See `journal/data-executor.md`.
 
+mod job;
 mod jobs;
 mod load;
 mod state;
@@ -22,31 +23,18 @@ mod tests;
 mod threads;
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::threads::{build_serial_runtime, describe_spawn_error};
-pub use jobs::{JobQueue, has_pending_job};
+pub use job::has_pending_job;
+pub use jobs::JobQueue;
+pub use state::Executor;
 use state::State;
-
-/// The longest time for which a blocked disk delays timers and other readers. A shorter one would
-/// often mistake a thread that waits for a core for a blocked one.
-const BLOCKED_JOB_DURATION: Duration = Duration::from_millis(50);
-
-/// Its runtime and one thread last as long as the process.
-pub struct Executor {
-    runtime: Runtime,
-    state: Mutex<State>,
-    wakeup: Condvar,
-    /// Expires no later than when the next running job counts as blocked.
-    job_timer: OwnedFd,
-}
 
 /// A list that only grows, and so has no lock that a `fork` could leave held.
 struct Registry(OnceLock<Box<(u32, &'static Executor, Registry)>>);

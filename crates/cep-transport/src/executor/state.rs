@@ -1,13 +1,25 @@
 //! All that the lock of an executor protects.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::os::fd::OwnedFd;
+use std::sync::{Condvar, Mutex};
 use std::task::Waker;
 use std::time::Instant;
 
 use async_task::Runnable;
+use tokio::runtime::Runtime;
 
-use super::jobs::{Job, QueueId};
+use super::job::{Job, QueueId};
 use super::load::LoadMeter;
+
+/// Its runtime and one thread last as long as the process.
+pub struct Executor {
+    pub(super) runtime: Runtime,
+    pub(super) state: Mutex<State>,
+    pub(super) wakeup: Condvar,
+    /// Expires no later than when the next running job counts as blocked.
+    pub(super) job_timer: OwnedFd,
+}
 
 pub(super) struct State {
     pub tasks: VecDeque<Runnable>,

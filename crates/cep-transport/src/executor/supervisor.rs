@@ -11,8 +11,9 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Runtime;
 
+use super::Executor;
 use super::state::State;
-use super::{BLOCKED_JOB_DURATION, Executor};
+use super::threads::BLOCKED_JOB_DURATION;
 
 /// How long the supervisor runs the executor's tasks before it attends to its own.
 const SUBSTITUTION_DURATION: Duration = Duration::from_millis(10);

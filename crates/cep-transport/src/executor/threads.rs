@@ -8,10 +8,10 @@ use std::sync::{MutexGuard, PoisonError};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use super::jobs::{Job, take_pending_job};
+use super::Executor;
+use super::job::{Job, take_pending_job};
 use super::load::{ThreadClock, count_sleeps};
 use super::state::{RunningJob, State};
-use super::{BLOCKED_JOB_DURATION, Executor};
 use crate::threads::describe_spawn_error;
 
 /// While all threads are busy, one of them polls the runtime at this interval.
@@ -21,6 +21,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A job that lasts this long counts as busy time even while it sleeps, so that the writes to a slow
 /// file system overlap.
 const SLOW_JOB_DURATION: Duration = Duration::from_millis(2);
+
+/// The longest time for which a blocked disk delays timers and other readers. A shorter one would
+/// often mistake a thread that waits for a core for a blocked one.
+pub(super) const BLOCKED_JOB_DURATION: Duration = Duration::from_millis(50);
 
 type Guard = MutexGuard<'static, State>;
 

@@ -5,6 +5,7 @@
 //! delivers, and then fetches exactly its own. So a loss beside a read neither fails it nor delays
 //! it for long, and the times until two reports do not add up.
 
+mod limits;
 mod transfer;
 
 use std::ops::Range;
@@ -24,7 +25,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::access_pattern::{MAX_LEAD_BYTES, Prediction};
 use crate::block_cache::{BlockCache, FileKey};
 use crate::{Error, Version};
-use transfer::{PieceSize, RecentFailure, StreamBudget};
+use limits::{PieceSize, StreamBudget};
 
 /// Fetches are rounded to this size, which is the unit in which a holder reads and hashes.
 const ALIGNMENT_BYTES: u64 = 16 << 10;
@@ -38,6 +39,14 @@ const READ_AHEAD_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a failure also fails other reads of its bytes. The kernel repeats a failed read, and a
 /// program repeats a short one; neither must wait for the same report again.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The last failed read of a file.
+#[derive(Clone, Copy)]
+pub(super) struct RecentFailure {
+    failed_at: Instant,
+    /// Whether it has followed another.
+    is_repeated: bool,
+}
 
 /// A fetch runs while a reader holds this handle.
 pub(crate) type FetchTask = Arc<AbortOnDropHandle<()>>;

@@ -1,7 +1,6 @@
 //! `cep completions`.
 
 use anyhow::Result;
-use clap::CommandFactory;
 
 use crate::terminal::print_line;
 
@@ -13,14 +12,9 @@ pub struct Arguments {
     shell: clap_complete::Shell,
 }
 
-pub fn run(arguments: &Arguments) -> Result<()> {
+pub fn run(arguments: &Arguments, mut command: clap::Command) -> Result<()> {
     let mut script = Vec::new();
-    clap_complete::generate(
-        arguments.shell,
-        &mut super::Cli::command(),
-        "cep",
-        &mut script,
-    );
+    clap_complete::generate(arguments.shell, &mut command, "cep", &mut script);
     print_line(String::from_utf8(script)?.trim_end());
     Ok(())
 }

@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cep_transport::credentials::{AUTHORITY_KEY_FILE, get_config_path, init_cluster};
+use cep_transport::credentials::init_cluster;
+use cep_transport::credentials::{AUTHORITY_KEY_FILE, get_config_path};
 use cep_transport::{Role, SchedulerAddress};
 
 use crate::terminal::print_line;

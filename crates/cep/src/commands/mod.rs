@@ -30,7 +30,7 @@ mod status;
 mod verify;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
 
 use crate::arguments::ConfigArguments;
@@ -156,7 +156,7 @@ impl Cli {
             Command::ForgetNode(arguments) => run_client(forget_node::run(arguments, config)),
             Command::Cluster(arguments) => run_client(cluster::run(arguments, launcher)),
             Command::Demo(arguments) => run_client(demo::run(arguments, launcher)),
-            Command::Completions(arguments) => completions::run(&arguments),
+            Command::Completions(arguments) => completions::run(&arguments, Self::command()),
         }?;
         check_stdout()?;
         Ok(crate::exit::SUCCESS)

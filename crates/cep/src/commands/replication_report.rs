@@ -11,8 +11,9 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::exit::{convert_error, get_state_name};
+use crate::standard_streams::is_writable;
 use crate::terminal::{
-    create_progress_bar, format_bytes, is_writable, print_diagnostic, print_json, print_line,
+    create_progress_bar, format_bytes, print_diagnostic, print_json, print_line,
 };
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);

@@ -13,7 +13,8 @@ use cep_messages::session::{
     StageRegistration, ToScheduler, WorkerRegistration,
 };
 use cep_peer::{ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog};
-use cep_transport::credentials::{DEFAULT_VALIDITY, get_config_path, issue_credential};
+use cep_transport::credentials::get_config_path;
+use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
 use cep_transport::{Config, Endpoint, Role, Service};
 use rustix::process::Signal;
 

@@ -8,7 +8,8 @@ use cep_sim::links::{ELECTION_TIME, Scheduler, SessionInput, SessionOutput};
 
 use super::Arguments;
 use super::fleet::{Action, Event, Fleet, PeerIndex};
-use super::measurements::{self, SAMPLE_INTERVAL};
+use super::measurements::SAMPLE_INTERVAL;
+use super::report;
 use super::workload::Site;
 
 struct Model<'a> {
@@ -43,10 +44,10 @@ pub fn run_model(arguments: &Arguments, site: &Site) -> Result<()> {
             let cpu_s = model.scheduler.usage.planner_cpu_s;
             let load = (cpu_s - sampled_cpu_s) / SAMPLE_INTERVAL.as_secs_f64();
             sampled_cpu_s = cpu_s;
-            measurements::print_sample(&mut model.fleet, now, &format!("leader {load:.2} cores"));
+            report::print_sample(&mut model.fleet, now, &format!("leader {load:.2} cores"));
         }
     }
-    measurements::print_summary(&model.fleet, arguments);
+    report::print_summary(&model.fleet, arguments);
     let usage = &model.scheduler.usage;
     println!(
         "leader: {:.1} CPU s in {:.1} s, {:.0} us per request",

@@ -19,8 +19,9 @@ use tokio::time::{Instant, sleep_until};
 use super::Arguments;
 use super::fleet::{self, Action, Event, Fleet, PeerIndex};
 use super::links::Links;
-use super::measurements::{self, SAMPLE_INTERVAL};
+use super::measurements::SAMPLE_INTERVAL;
 use super::publication::publish_versions;
+use super::report;
 use super::workload::Site;
 use crate::bench::cluster::Cluster;
 use crate::bench::sessions::find_leader;
@@ -158,7 +159,7 @@ async fn run_fleet(arguments: &Arguments, site: &Site, cluster: &Cluster) -> Res
             (leader, usage) = describe_leader(&earlier, &cpu_times);
             let lag_ms = std::mem::take(&mut max_lag).as_millis();
             let usage = format!("longest step of the generator {lag_ms} ms; {usage}");
-            measurements::print_sample(&mut fleet, now, &usage);
+            report::print_sample(&mut fleet, now, &usage);
         }
         tokio::select! {
             biased;
@@ -167,7 +168,7 @@ async fn run_fleet(arguments: &Arguments, site: &Site, cluster: &Cluster) -> Res
             () = sleep_until(start + fleet.poll_timeout().min(sample_at)) => {}
         }
     }
-    measurements::print_summary(&fleet, arguments);
+    report::print_summary(&fleet, arguments);
     if let Ok(memory) = cluster.read_peak_memory(&leader) {
         println!("peak memory of {leader}: {memory}");
     }

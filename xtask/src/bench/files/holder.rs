@@ -20,7 +20,7 @@ const FILE_BYTES: u64 = 33_000_000;
 /// About the size of a real node's page.
 const PAGE_PART_COUNT: usize = 25_000;
 
-pub struct Holder {
+pub struct SyntheticHolder {
     pub client: SchedulerClient,
     pub index: u32,
     pub holder_count: u32,
@@ -36,7 +36,7 @@ pub fn get_file_name(file: u32) -> String {
     )
 }
 
-impl Holder {
+impl SyntheticHolder {
     /// Returns only an error.
     pub async fn run(self) -> Result<()> {
         let (sender, mut tasks) = mpsc::unbounded_channel();

@@ -22,13 +22,13 @@ use nix::unistd::Pid;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
-use self::holder::{Holder, get_file_name};
+use self::holder::{SyntheticHolder, get_file_name};
 use super::cluster::Cluster;
 use super::sessions::find_leader;
 use crate::usage::{read_peak_rss_bytes, read_rss_bytes};
 
 const SCHEDULERS: [&str; 3] = ["scheduler-0", "scheduler-1", "scheduler-2"];
-const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A lower bound of the size of a file in a snapshot.
 const MIN_ENCODED_FILE_BYTES: u64 = 40;
 
@@ -60,7 +60,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         let node_config = Config::load(cluster.get_path("cluster/node.toml"))?;
         let endpoint = Endpoint::new(&node_config)?;
         let holders = (0..arguments.holders).map(|index| {
-            let holder = Holder {
+            let holder = SyntheticHolder {
                 client: SchedulerClient::with_endpoint(&node_config, endpoint.clone()),
                 index,
                 holder_count: arguments.holders,
@@ -143,7 +143,7 @@ impl Site {
                     .call_catalog(CatalogCall::ListVersions { after: None })
                     .await;
                 sender.send_modify(|longest| *longest = start.elapsed().max(*longest));
-                sleep(PROBE_INTERVAL).await;
+                sleep(POLL_INTERVAL).await;
             }
         });
         step.await.with_context(|| name.to_owned())?;
@@ -200,7 +200,7 @@ impl Site {
             metadata.is_ok_and(|it| it.len() > MIN_ENCODED_FILE_BYTES * u64::from(self.file_count))
         };
         while !SCHEDULERS.iter().all(has_snapshot) {
-            sleep(PROBE_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
         Ok(())
     }
@@ -218,7 +218,7 @@ impl Site {
                 );
                 return Ok(());
             }
-            sleep(PROBE_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -7,8 +7,9 @@ mod streams;
 
 use serde_json::{Value, json};
 
+use super::Verdict;
 use super::history::History;
-use super::{Promise, Verdict};
+use super::verdict::Promise;
 
 const REQUESTED_BYTES: u64 = 10_000_000;
 

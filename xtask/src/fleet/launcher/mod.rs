@@ -27,6 +27,9 @@ use crate::checker::RECORD_FILE_NAME;
 /// The time in which the schedulers exit after their audit.
 const SHUTDOWN_DURATION_S: f64 = 2.0;
 
+/// Schedulers run this much longer than the workers, for the final audit.
+pub(super) const AUDIT_DURATION_S: f64 = 10.0;
+
 /// The arguments of `cargo xtask fleet launch`.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -135,7 +138,7 @@ pub fn launch_machine(arguments: Arguments) -> anyhow::Result<()> {
     });
     // The holders of a run that follows at once would otherwise publish to this run's schedulers.
     thread::sleep(get_duration_until(
-        launcher.end_time_s + services::AUDIT_DURATION_S + SHUTDOWN_DURATION_S,
+        launcher.end_time_s + AUDIT_DURATION_S + SHUTDOWN_DURATION_S,
     ));
     Ok(())
 }

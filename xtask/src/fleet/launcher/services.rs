@@ -4,7 +4,7 @@ use std::thread;
 
 use nix::sys::signal::Signal;
 
-use super::{Arguments, Launcher, get_duration_until, get_scheduler_name};
+use super::{AUDIT_DURATION_S, Arguments, Launcher, get_duration_until, get_scheduler_name};
 use crate::blackbox::cli::retry_operation;
 use crate::blackbox::dataset::Version;
 use crate::blackbox::network::Host;
@@ -15,8 +15,6 @@ use crate::fleet::workload::{Action, Fault, Node, SCHEDULER_COUNT};
 
 /// The version is sealed this long before the start. Every holder must have published by then.
 const SEAL_LEAD_S: f64 = 15.0;
-/// Schedulers run this much longer than the workers, for the final audit.
-pub(super) const AUDIT_DURATION_S: f64 = 10.0;
 const MONITOR_INTERVAL_S: f64 = 2.0;
 /// The target of a fault of the leader is looked up this long before it.
 const LEADER_LOOKUP_S: f64 = 6.0;

@@ -3,7 +3,12 @@
 use super::*;
 
 /// Returns `history` with `entry_count` more entries of `term`. With a `time`, the second is a marker.
-fn extend_history(history: &History, term: u64, entry_count: u64, time: Option<u64>) -> History {
+fn extend_history(
+    history: &LogHistory,
+    term: u64,
+    entry_count: u64,
+    time: Option<u64>,
+) -> LogHistory {
     let mut history = history.clone();
     for offset in 0..entry_count {
         let index = history.last.index + 1;
@@ -17,18 +22,18 @@ fn extend_history(history: &History, term: u64, entry_count: u64, time: Option<u
     history
 }
 
-fn commit_history(mut history: History) -> History {
+fn commit_history(mut history: LogHistory) -> LogHistory {
     history.mark_committed();
     history
 }
 
-fn create_backup() -> History {
-    extend_history(&History::default(), 1, 5, Some(10))
+fn create_backup() -> LogHistory {
+    extend_history(&LogHistory::default(), 1, 5, Some(10))
 }
 
 /// Returns the history of a snapshot of a format without markers.
-fn create_converted_history(term: u64, index: u64) -> History {
-    let mut history = History::default();
+fn create_converted_history(term: u64, index: u64) -> LogHistory {
+    let mut history = LogHistory::default();
     history.append_entry(LogPosition { term, index }, None);
     commit_history(history)
 }
@@ -59,7 +64,7 @@ fn old_logs_and_uncommitted_entries_of_one_run_do_not_diverge() {
     let second = extend_history(&backup, 2, 1, None);
     let fourth = extend_history(&second, 4, 1, None);
     let mut histories = vec![
-        History::default(),
+        LogHistory::default(),
         extend_history(&backup, 1, 9, None),
         extend_history(&backup, 3, 1, None),
         // Term 4 commits the entry of term 2, and then loses its marker.

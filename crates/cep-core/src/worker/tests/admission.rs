@@ -258,7 +258,7 @@ fn count_pulls(scenario: &Scenario) -> usize {
 
 #[test]
 fn waiters_of_a_long_queue_admit_themselves_later_without_a_leader() {
-    // With a replica, nothing is suspect, so the first ping follows the turn.
+    // With a replica, nothing is suspect, so the first ping follows the time slot.
     for (has_replica, duration_s) in [(false, 10), (true, 16)] {
         let mut scenario = create_leaderless_waiter(100, has_replica);
         scenario.run(70 * SECOND, &serve_all);
@@ -293,7 +293,7 @@ fn waiter_pings_in_time_if_no_replica_has_ever_answered() {
 }
 
 #[test]
-fn slow_pings_postpone_the_turn_and_the_next_ping() {
+fn slow_pings_postpone_the_time_slot_and_the_next_ping() {
     for has_replica in [false, true] {
         let mut scenario = create_leaderless_waiter(48, has_replica);
         (0..2).for_each(|index| scenario.set_fault(index, Fault::Slow(4 * SECOND)));

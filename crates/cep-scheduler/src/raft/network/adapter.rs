@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cep_core::recovery::History;
+use cep_core::recovery::LogHistory;
 use cep_messages::raft::ReplicaId;
 use openraft::{
     EmptyNode, RaftNetworkFactory,
@@ -15,7 +15,7 @@ use openraft::{
     type_config::alias::SnapshotOf,
 };
 
-use super::{PeerClient, Refusal, Request, Response, RpcError};
+use super::{PeerClient, Request, Response, RpcError, RpcRefusal};
 use crate::raft::{
     context::ReplicaContext,
     storage::SnapshotData,
@@ -67,7 +67,7 @@ impl Network {
     async fn request_vote(
         &self,
         request: VoteRequest<TypeConfig>,
-        wrap: fn(VoteRequest<TypeConfig>, History) -> Request,
+        wrap: fn(VoteRequest<TypeConfig>, LogHistory) -> Request,
     ) -> Result<VoteResponse<TypeConfig>, RpcError> {
         self.context.check_vote(&request)?;
         let request = wrap(request, self.context.storage.get_history());
@@ -89,7 +89,7 @@ impl Network {
             let data = data.clone();
             let read_chunk = move || data.read_chunk(offset, SNAPSHOT_CHUNK_BYTES);
             let Ok(Ok(chunk)) = tokio::task::spawn_blocking(read_chunk).await else {
-                return Err(Refusal::UnusableSnapshot.into());
+                return Err(RpcRefusal::UnusableSnapshot.into());
             };
             if chunk.is_empty() {
                 break;
@@ -135,7 +135,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
         let (client, started_at) = (&self.context.peers[&self.target], Instant::now());
         let has_entries = !request.entries.is_empty();
         if !has_entries && client.delivery.lock().suspends_heartbeats(started_at) {
-            let refusal = Refusal::from_failure("its entries do not reach the follower");
+            let refusal = RpcRefusal::from_failure("its entries do not reach the follower");
             return Err(RpcError::from(refusal).into());
         }
         let request = Request::Append(request);
@@ -207,7 +207,7 @@ impl RaftNetworkV2<TypeConfig> for Network {
             result = self.send_snapshot(vote, snapshot) => result,
             closed = cancel => return Err(closed.into()),
         };
-        if matches!(result, Err(RpcError::Refused(Refusal::UnusableSnapshot))) {
+        if matches!(result, Err(RpcError::Refused(RpcRefusal::UnusableSnapshot))) {
             self.context.snapshot_request.notify_one();
         }
         Ok(SnapshotResponse::new(result.map_err(RPCError::from)?))

@@ -1,9 +1,12 @@
 //! The calling side of the Raft service.
 
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use cep_core::recovery::History;
+use cep_core::recovery::LogHistory;
 use cep_messages::{admin::PeerReplicaStatus, epoch::Epoch};
 use cep_transport::{
     Connection, Endpoint, SchedulerAddress, Service, is_loopback_text, resolve_address,
@@ -12,9 +15,10 @@ use futures_util::{FutureExt, future::select_ok};
 use parking_lot::Mutex;
 
 use super::delivery::DeliveryMonitor;
+use super::error::RpcError;
 use super::exchange::send_request;
 use super::hedge::hedge_request;
-use super::messages::{Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
+use super::messages::{Hello, MAX_FRAME_BYTES, Request, Response, RpcRefusal};
 use crate::raft::{epoch::EpochTracker, metadata::ClusterMetadata, storage::Storage};
 
 /// The timeout of the TCP connect, the TLS handshake and [`Hello`] together.
@@ -24,35 +28,6 @@ const LOOKUP_DELAY: Duration = Duration::from_millis(50);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Heartbeats, replication, votes and probes each use a connection of their own.
 const MAX_IDLE_CONNECTIONS: usize = 4;
-
-/// A request to a replica failed.
-#[derive(Debug, thiserror::Error)]
-pub enum RpcError {
-    #[error(transparent)]
-    Transport(#[from] cep_transport::Error),
-    #[error(transparent)]
-    Refused(#[from] Refusal),
-    #[error("no response within {0:?}")]
-    Timeout(Duration),
-    #[error("the response does not match the request")]
-    UnexpectedResponse,
-}
-
-impl RpcError {
-    /// Returns whether the request or the credential is wrong, so that a retry cannot succeed.
-    pub fn is_permanent(&self) -> bool {
-        match self {
-            Self::Transport(error) => error.is_permanent(),
-            Self::Refused(refusal) => matches!(refusal, Refusal::Invalid(_)),
-            Self::Timeout(_) | Self::UnexpectedResponse => false,
-        }
-    }
-
-    fn is_connection_refused(&self) -> bool {
-        matches!(self, Self::Transport(cep_transport::Error::Io(error))
-            if error.kind() == io::ErrorKind::ConnectionRefused)
-    }
-}
 
 /// A connection on which [`Hello`] has been accepted.
 pub(in crate::raft) struct RpcConnection {
@@ -70,7 +45,7 @@ impl RpcConnection {
         endpoint: &Endpoint,
         address: &str,
         hello: Hello,
-    ) -> Result<(Self, ClusterMetadata, History), RpcError> {
+    ) -> Result<(Self, ClusterMetadata, LogHistory), RpcError> {
         // The resolver has timeouts of its own, and takes 5 s if its first server is down.
         let targets = resolve_address(address.to_owned())
             .await
@@ -84,7 +59,7 @@ impl RpcConnection {
         address: &str,
         targets: Vec<SocketAddr>,
         hello: Hello,
-    ) -> Result<(Self, ClusterMetadata, History), RpcError> {
+    ) -> Result<(Self, ClusterMetadata, LogHistory), RpcError> {
         apply_timeout(CONNECT_TIMEOUT, async {
             let mut connection = Self {
                 connection: endpoint
@@ -100,7 +75,10 @@ impl RpcConnection {
         .await
     }
 
-    async fn send_hello(&mut self, hello: Hello) -> Result<(ClusterMetadata, History), RpcError> {
+    async fn send_hello(
+        &mut self,
+        hello: Hello,
+    ) -> Result<(ClusterMetadata, LogHistory), RpcError> {
         self.history_term = Some(hello.history.last().term);
         self.epoch = hello.epoch_record.epoch;
         match self.call(&Request::Hello(hello), CONNECT_TIMEOUT).await? {
@@ -220,7 +198,7 @@ impl PeerClient {
     }
 
     /// Like [`Self::connect`], and also returns the peer's history.
-    pub async fn exchange_hello(&self) -> Result<(RpcConnection, History), RpcError> {
+    pub async fn exchange_hello(&self) -> Result<(RpcConnection, LogHistory), RpcError> {
         let result = self.open_connection(self.create_hello()).await;
         self.learn_epoch(&result);
         let is_refused = result.as_ref().is_err_and(RpcError::is_connection_refused);
@@ -253,7 +231,7 @@ impl PeerClient {
 
     /// Handles the peer's epoch, if `result` is a refusal that has it.
     fn learn_epoch<T>(&self, result: &Result<T, RpcError>) {
-        if let Err(RpcError::Refused(Refusal::OtherEpoch(record))) = result {
+        if let Err(RpcError::Refused(RpcRefusal::OtherEpoch(record))) = result {
             let _ = self.epochs.handle_record(&self.target.name, record, false);
         }
     }
@@ -327,7 +305,7 @@ impl PeerClient {
     async fn open_connection(
         &self,
         hello: Hello,
-    ) -> Result<(RpcConnection, ClusterMetadata, History), RpcError> {
+    ) -> Result<(RpcConnection, ClusterMetadata, LogHistory), RpcError> {
         let (endpoint, address) = (&self.endpoint, self.get_address());
         let last_lookup = self.last_lookup.lock().clone();
         let open = RpcConnection::open(endpoint, &address, hello.clone());
@@ -386,7 +364,7 @@ impl PeerClient {
             self.storage
                 .learn_addresses(&self.get_machine(&connection), metadata.clone(), history);
         }
-        if matches!(result, Err(RpcError::Refused(Refusal::Recovering))) {
+        if matches!(result, Err(RpcError::Refused(RpcRefusal::Recovering))) {
             // A leader sends no probes, so it repeats its moves with the next entries.
             connection.history_term = None;
         }
@@ -394,7 +372,7 @@ impl PeerClient {
         // A peer may refuse this replica for a stale move or history, which the next `Hello` updates.
         let is_reusable = match &result {
             Err(RpcError::Refused(refusal)) => {
-                !matches!(refusal, Refusal::Invalid(_) | Refusal::Diverged)
+                !matches!(refusal, RpcRefusal::Invalid(_) | RpcRefusal::Diverged)
             }
             result => result.is_ok(),
         };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use cep_transport::{Error, FrameReader, FrameWriter, read_unless_idle};
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use super::{Refusal, Request, Response, RpcError};
+use super::{Request, Response, RpcError, RpcRefusal};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection without a byte for this long is closed. Its peer may have lost power.
@@ -23,7 +23,7 @@ pub(super) async fn send_request(
 ) -> Result<Response, RpcError> {
     let receiving = async {
         loop {
-            let message = read_unless_idle::<Result<_, Refusal>>(reader, timeout).await;
+            let message = read_unless_idle::<Result<_, RpcRefusal>>(reader, timeout).await;
             match message.ok_or(RpcError::Timeout(timeout))??? {
                 Response::Receiving => {}
                 response => return Ok(response),
@@ -48,7 +48,9 @@ pub(super) async fn read_request(
         silence += PROGRESS_INTERVAL;
         if reader.get_partial_frame_bytes() != previous_bytes {
             silence = Duration::ZERO;
-            writer.send(&Ok::<_, Refusal>(Response::Receiving)).await?;
+            writer
+                .send(&Ok::<_, RpcRefusal>(Response::Receiving))
+                .await?;
         }
     }
     Ok(None)
@@ -69,7 +71,9 @@ pub(super) async fn report_progress<T>(
         if is_blocked() {
             continue;
         }
-        writer.send(&Ok::<_, Refusal>(Response::Receiving)).await?;
+        writer
+            .send(&Ok::<_, RpcRefusal>(Response::Receiving))
+            .await?;
     }
 }
 
@@ -104,7 +108,7 @@ mod tests {
                 .unwrap()
                 .unwrap();
             writer
-                .send(&Ok::<_, Refusal>(Response::Done))
+                .send(&Ok::<_, RpcRefusal>(Response::Done))
                 .await
                 .unwrap();
         });

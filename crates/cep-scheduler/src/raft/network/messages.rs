@@ -1,7 +1,7 @@
 //! Messages of the Raft service. A connection carries one request at a time, [`Hello`] first.
 
 use bytes::Bytes;
-use cep_core::recovery::{EpochRecord, History};
+use cep_core::recovery::{EpochRecord, LogHistory};
 use cep_messages::raft::{Incarnation, Probe, ProbeReply};
 use cep_messages::revocation::Revocations;
 use cep_transport::SchedulerAddress;
@@ -31,7 +31,7 @@ pub(in crate::raft) struct Hello {
     pub replica_names: Vec<String>,
     pub epoch_record: EpochRecord,
     pub metadata: ClusterMetadata,
-    pub history: History,
+    pub history: LogHistory,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -42,8 +42,8 @@ pub(in crate::raft) enum Request {
     Probe(Probe),
     GetRevocations,
     Append(AppendEntriesRequest<TypeConfig>),
-    PreVote(VoteRequest<TypeConfig>, History),
-    Vote(VoteRequest<TypeConfig>, History),
+    PreVote(VoteRequest<TypeConfig>, LogHistory),
+    Vote(VoteRequest<TypeConfig>, LogHistory),
     /// The next bytes of a snapshot file.
     SnapshotChunk(Bytes),
     /// Installs the chunks received on this connection, on behalf of this leader.
@@ -72,8 +72,8 @@ pub(in crate::raft) enum Response {
     Done,
     /// Another part of the request has arrived. The actual response follows.
     Receiving,
-    Hello(ClusterMetadata, History),
-    Probe(ProbeReply, ClusterMetadata, History),
+    Hello(ClusterMetadata, LogHistory),
+    Probe(ProbeReply, ClusterMetadata, LogHistory),
     Member {
         incarnation: Incarnation,
         /// As in the replica's own configuration.
@@ -90,7 +90,7 @@ pub(in crate::raft) enum Response {
 
 /// Why a replica did not execute a request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Refusal {
+pub enum RpcRefusal {
     #[error("the recovery rule does not permit the request yet")]
     Recovering,
     #[error("the logs of the two replicas have diverged")]
@@ -109,7 +109,7 @@ pub enum Refusal {
     Failed(String),
 }
 
-impl Refusal {
+impl RpcRefusal {
     pub(in crate::raft) fn from_failure(error: impl ToString) -> Self {
         Self::Failed(error.to_string())
     }

@@ -4,7 +4,7 @@ use cep_transport::{Connection, Service};
 use openraft::raft::VoteResponse;
 
 use super::exchange::{read_request, report_progress};
-use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Refusal, Request, Response};
+use super::messages::{AppendResponse, Hello, MAX_FRAME_BYTES, Request, Response, RpcRefusal};
 use crate::raft::{
     epoch::JoiningReplica,
     replacement::{handle_return, store_reported_return},
@@ -55,13 +55,13 @@ struct RequestHandler<'a> {
     replica: &'a Replica,
     hello: Option<Hello>,
     /// The local marked term at the last comparison with the history in `hello`, and its result.
-    comparison: Option<(u64, Result<(), Refusal>)>,
+    comparison: Option<(u64, Result<(), RpcRefusal>)>,
     /// The snapshot chunks received so far.
     snapshot: Vec<u8>,
 }
 
 impl RequestHandler<'_> {
-    async fn handle_request(&mut self, request: Request) -> Result<Response, Refusal> {
+    async fn handle_request(&mut self, request: Request) -> Result<Response, RpcRefusal> {
         let (replica, context) = (self.replica, &self.replica.context);
         if let Request::Hello(hello) = &request {
             (self.hello, self.comparison) = (Some(hello.clone()), None);
@@ -73,7 +73,7 @@ impl RequestHandler<'_> {
             _ => false,
         };
         self.check_sender(allows_replaced)
-            .map_err(Refusal::Invalid)?;
+            .map_err(RpcRefusal::Invalid)?;
         self.check_epoch(&request)?;
         if matches!(
             request,
@@ -123,7 +123,7 @@ impl RequestHandler<'_> {
                 context.check_disk()?;
                 let result = replica.wait_for_raft().await?.append_entries(request).await;
                 Response::Append(AppendResponse::from_result(
-                    result.map_err(Refusal::from_failure)?,
+                    result.map_err(RpcRefusal::from_failure)?,
                 ))
             }
             Request::PreVote(request, history) => {
@@ -140,14 +140,14 @@ impl RequestHandler<'_> {
                 Response::Vote(
                     raft.pre_vote(request)
                         .await
-                        .map_err(Refusal::from_failure)?,
+                        .map_err(RpcRefusal::from_failure)?,
                 )
             }
             Request::Vote(request, history) => {
                 let raft = replica.wait_for_raft().await?;
                 context.check_candidate(&request, &history)?;
                 let _syncing = context.syncing_votes.read().await;
-                Response::Vote(raft.vote(request).await.map_err(Refusal::from_failure)?)
+                Response::Vote(raft.vote(request).await.map_err(RpcRefusal::from_failure)?)
             }
             Request::SnapshotChunk(chunk) => self.append_snapshot_chunk(&chunk).await?,
             Request::InstallSnapshot(vote) => {
@@ -172,7 +172,7 @@ impl RequestHandler<'_> {
     }
 
     /// Refuses a replica of another epoch, unless this one can adopt that.
-    fn check_epoch(&self, request: &Request) -> Result<(), Refusal> {
+    fn check_epoch(&self, request: &Request) -> Result<(), RpcRefusal> {
         let Some(Hello {
             sender: Some(sender),
             epoch_record,
@@ -196,13 +196,13 @@ impl RequestHandler<'_> {
         // Until then, openraft would still accept the terms of the previous epoch.
         let is_raising_vote = self.replica.raft.initialized() && !epochs.is_vote_raised();
         if is_raising_vote && !matches!(request, Request::Hello(_)) {
-            return Err(Refusal::Recovering);
+            return Err(RpcRefusal::Recovering);
         }
         Ok(())
     }
 
     /// Refuses a leader whose log has diverged. One of the two has kept running through a restore.
-    fn check_history(&mut self) -> Result<(), Refusal> {
+    fn check_history(&mut self) -> Result<(), RpcRefusal> {
         let storage = &self.replica.context.storage;
         let term = storage.state_machine.get_marked_term();
         self.comparison
@@ -214,7 +214,7 @@ impl RequestHandler<'_> {
                     "the log of a leader has diverged from this one; restart the replica that has \
                      missed the last restore"
                 );
-                (term, Err(Refusal::Diverged))
+                (term, Err(RpcRefusal::Diverged))
             }
             _ => (term, Ok(())),
         };
@@ -254,11 +254,11 @@ impl RequestHandler<'_> {
         Ok(())
     }
 
-    async fn append_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<Response, Refusal> {
+    async fn append_snapshot_chunk(&mut self, chunk: &[u8]) -> Result<Response, RpcRefusal> {
         self.replica.wait_for_raft().await?;
         if self.snapshot.len() + chunk.len() > MAX_SNAPSHOT_BYTES {
             let reason = format!("snapshot exceeds the limit of {MAX_SNAPSHOT_BYTES} bytes");
-            return Err(Refusal::Invalid(reason));
+            return Err(RpcRefusal::Invalid(reason));
         }
         self.snapshot.extend_from_slice(chunk);
         Ok(Response::Done)

@@ -4,6 +4,7 @@
 //! aside and the readable prefix of the log is kept. That is equivalent to an old disk, which the
 //! recovery rule tolerates.
 
+mod applied_state;
 mod identity;
 mod log;
 mod log_file;
@@ -23,7 +24,7 @@ use std::{
     time::Instant,
 };
 
-use cep_core::recovery::History;
+use cep_core::recovery::LogHistory;
 use cep_store::directory_lock::{DirectoryLock, LockError};
 use cep_store::files::{
     append_suffix, create_directories, ignore_not_found, sync_directory, sync_file,
@@ -33,16 +34,18 @@ use cep_transport::SchedulerAddress;
 use openraft::{EntryPayload, LogIdOptionExt, Membership};
 use parking_lot::Mutex;
 
+use self::applied_state::AppliedState;
+use self::log::LogContent;
+use self::log_file::LogOperation;
 pub use self::record::FormatError;
+use self::snapshot::SnapshotFile;
 pub(super) use self::{
     identity::{IdentityFile, Owner},
     log::LogStore,
     snapshot::{SnapshotData, parse_snapshot},
     state_machine::StateMachine,
 };
-use self::{
-    log::LogContent, log_file::LogOperation, snapshot::SnapshotFile, state_machine::AppliedState,
-};
+use super::types::TypeConfig;
 use super::{
     metadata::ClusterMetadata,
     moves::{MoveReplay, ReportedMoves},
@@ -52,6 +55,8 @@ use super::{
 const IDENTITY_FILE: &str = "identity";
 const LOG_FILE: &str = "log";
 const SNAPSHOT_FILE: &str = "snapshot";
+
+pub(super) type Raft = openraft::Raft<TypeConfig, StateMachine>;
 
 /// A data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -149,7 +154,7 @@ impl Storage {
     }
 
     /// Returns the history of the applied state and of the log entries that follow it.
-    pub fn get_history(&self) -> History {
+    pub fn get_history(&self) -> LogHistory {
         let last_applied_move = *self.last_applied_move.lock();
         // Only applied entries are purged, so the lock keeps the two contiguous.
         self.state_machine.read(|state| {
@@ -176,7 +181,7 @@ impl Storage {
         &self,
         peer: &SchedulerAddress,
         metadata: ClusterMetadata,
-        history: &History,
+        history: &LogHistory,
     ) {
         let own_history = self.get_history();
         let mut moves = self.reported_moves.lock();

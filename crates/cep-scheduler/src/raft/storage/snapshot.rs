@@ -17,10 +17,8 @@ use cep_store::directory_lock::DirectoryLock;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    record::{self, FormatError},
-    state_machine::AppliedState,
-};
+use super::applied_state::AppliedState;
+use super::record::{self, FormatError};
 use crate::raft::types::SnapshotMeta;
 
 #[derive(Serialize, Deserialize)]

@@ -2,131 +2,32 @@
 //!
 //! All of that runs on blocking threads, so that it never delays a heartbeat.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use cep_core::{catalog::SealedContent, recovery::History, state::ClusterState};
-use cep_messages::{
-    DecodeError,
-    catalog::CatalogCommand,
-    log::{Command, CommandResult},
-    raft::ReplicaId,
-    session::CallError,
-};
+use cep_core::catalog::SealedContent;
+use cep_messages::DecodeError;
+use cep_messages::catalog::CatalogCommand;
+use cep_messages::log::Command;
 use futures_util::{Stream, TryStreamExt};
-use openraft::{
-    EntryPayload, RaftSnapshotBuilder, StoredMembership,
-    storage::{EntryResponder, RaftStateMachine},
-    type_config::alias::{SnapshotOf, StoredMembershipOf},
-};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{
-    identity::IdentityFile,
-    record::FormatError,
-    snapshot::{SnapshotData, SnapshotFile, parse_snapshot},
-};
-use crate::raft::{
-    metadata::ClusterMetadata,
-    types::{
-        Entry, LogCommand, LogId, SnapshotMeta, TypeConfig, estimate_entry_bytes, extend_history,
-        get_log_position, get_marker,
-    },
+use super::applied_state::AppliedState;
+use super::identity::IdentityFile;
+use super::snapshot::{SnapshotData, SnapshotFile, parse_snapshot};
+use crate::raft::types::{
+    Entry, LogCommand, LogId, SnapshotMeta, TypeConfig, estimate_entry_bytes, get_marker,
 };
 
 type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 
 /// A snapshot is encoded and written in pieces of this size, since it can have gigabytes.
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
-
-/// The result of applying a prefix of the log.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(in crate::raft) struct AppliedState {
-    #[serde(skip)]
-    pub meta: SnapshotMeta,
-    pub metadata: ClusterMetadata,
-    pub cluster: ClusterState,
-    pub history: History,
-    pub credential_names: BTreeMap<ReplicaId, String>,
-}
-
-impl AppliedState {
-    pub(super) fn decode(meta: SnapshotMeta, bytes: &[u8]) -> Result<Self, FormatError> {
-        let mut state: Self = cep_messages::decode(bytes)?;
-        // The history of a converted snapshot starts at its end.
-        let end = get_log_position(meta.last_log_id.as_ref());
-        if state.history.last() != end {
-            state.history.append_entry(end, None);
-            state.history.mark_committed();
-        }
-        Ok(Self { meta, ..state })
-    }
-
-    /// Returns the current encoding of `bytes`, whose cluster state has the earlier format `T`.
-    pub(super) fn convert_encoding<T>(bytes: &[u8]) -> Result<Vec<u8>, FormatError>
-    where
-        T: DeserializeOwned + Into<ClusterState>,
-    {
-        let (metadata, cluster): (_, T) = cep_messages::decode(bytes)?;
-        Ok(cep_messages::encode(&Self {
-            metadata,
-            cluster: cluster.into(),
-            ..Self::default()
-        }))
-    }
-
-    /// Like [`Self::convert_encoding`], for the formats from 3 on, which have all fields.
-    pub(super) fn convert_cluster_state<T>(bytes: &[u8]) -> Result<Vec<u8>, FormatError>
-    where
-        T: DeserializeOwned + Into<ClusterState>,
-    {
-        let (metadata, cluster, history, credential_names): (_, T, _, _) =
-            cep_messages::decode(bytes)?;
-        Ok(cep_messages::encode(&Self {
-            meta: SnapshotMeta::default(),
-            metadata,
-            cluster: cluster.into(),
-            history,
-            credential_names,
-        }))
-    }
-
-    /// `command` is the result of [`decode_command`] for `entry`.
-    fn apply(
-        &mut self,
-        entry: Entry,
-        command: Option<Result<Command, DecodeError>>,
-    ) -> Option<CommandResult> {
-        self.meta.last_log_id = Some(entry.log_id);
-        extend_history(&mut self.history, &entry);
-        self.history.mark_committed();
-        match entry.payload {
-            EntryPayload::Blank
-            | EntryPayload::Normal(LogCommand::Application(_) | LogCommand::TermMarker(_)) => {}
-            EntryPayload::Membership(membership) => {
-                self.meta.last_membership = StoredMembership::new(Some(entry.log_id), membership);
-            }
-            EntryPayload::Normal(LogCommand::ClusterMetadata(change)) => {
-                self.metadata.apply(change);
-            }
-            EntryPayload::Normal(LogCommand::CredentialName(id, name)) => {
-                self.credential_names.insert(id, name);
-            }
-        }
-        Some(match command? {
-            Ok(command) => self.cluster.apply(entry.log_id.index, command),
-            // Every replica reaches the same result, whereas stopping would stop them all.
-            Err(error) => Err(CallError::Invalid(format!("invalid log command: {error}"))),
-        })
-    }
-}
 
 /// Returns the command of the cluster state in `entry`, if it has one.
 fn decode_command(entry: &Entry) -> Option<Result<Command, DecodeError>> {
@@ -140,8 +41,8 @@ fn decode_command(entry: &Entry) -> Option<Result<Command, DecodeError>> {
 #[derive(Clone)]
 pub(in crate::raft) struct StateMachine(Arc<Shared>);
 
-struct Shared {
-    state: RwLock<AppliedState>,
+pub(crate) struct Shared {
+    pub(super) state: RwLock<AppliedState>,
     snapshot_file: SnapshotFile,
     identity: Arc<IdentityFile>,
     snapshot_bytes: AtomicU64,

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::holder::CallClock;
 
 /// A job keeps its thread to itself once it has completed no read for this long.
-const STALL_THRESHOLD: Duration = Duration::from_secs(1);
+const JOB_STALL_THRESHOLD: Duration = Duration::from_secs(1);
 /// The limits of the threads of stalled jobs. Further jobs are skipped.
 const MAX_STALLED_COUNT: usize = 256;
 const MAX_STALLED_COUNT_PER_VERSION: usize = 16;
@@ -84,9 +84,9 @@ impl JobRunner {
         if thread.is_err() {
             run_queue(&queue, &clock);
         }
-        while end.recv_timeout(STALL_THRESHOLD / 8) == Err(RecvTimeoutError::Timeout) {
+        while end.recv_timeout(JOB_STALL_THRESHOLD / 8) == Err(RecvTimeoutError::Timeout) {
             let mut queue = queue.lock();
-            if clock.get_start_time().elapsed() >= STALL_THRESHOLD
+            if clock.get_start_time().elapsed() >= JOB_STALL_THRESHOLD
                 && let Some(target) = queue.running.take()
             {
                 self.stalled.push((target, end));

@@ -2,7 +2,7 @@
 //!
 //! A copy without an index would be gone after a restart, so such an index is written again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -12,8 +12,9 @@ use cep_messages::replication::RunId;
 
 use super::HolderWriter;
 use crate::files::{create_directories, get_parent_directory};
-use crate::holder::binding::{Binding, BoundSegment, MIRROR_EXTENSION, SEGMENTS_EXTENSION};
+use crate::holder::binding::{Binding, BoundSegment};
 use crate::holder::error::HolderError;
+use crate::holder::file_names::{MIRROR_EXTENSION, SEGMENTS_EXTENSION};
 use crate::holder::index_file::{read_index, write_index};
 use crate::holder::progress::record_progress;
 use crate::holder::scrub::page_cache::evict_file;
@@ -23,10 +24,6 @@ use crate::io_error::IoContext;
 
 /// The number of runs from which the record of a version starts anew.
 const MAX_RECORDED_RUN_COUNT: usize = 16;
-
-/// The bindings of one version that each run has checked. An index can describe the segments of
-/// hundreds of tasks, so only the first of them reads all of it.
-pub(super) type CheckedBindings = BTreeMap<RunId, BTreeSet<u64>>;
 
 impl HolderWriter {
     /// Makes sure that the disk has intact indexes of the node's copies of `segments`, and that no

@@ -11,10 +11,9 @@ use rustix::fs::{FallocateFlags, fallocate};
 
 use super::HolderWriter;
 use super::removal::list_entries;
-use crate::holder::binding::{
-    Binding, BoundSegment, DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION,
-};
+use crate::holder::binding::{Binding, BoundSegment};
 use crate::holder::error::HolderError;
+use crate::holder::file_names::{DATA_EXTENSION, MIRROR_EXTENSION, SEGMENTS_EXTENSION};
 use crate::holder::index_file::write_index;
 use crate::holder::preserved::parse_copy_path;
 use crate::holder::progress::record_progress;

@@ -5,8 +5,9 @@ use std::io::ErrorKind;
 use cep_layout::VersionId;
 
 use super::HolderWriter;
-use crate::holder::binding::{Binding, MIRROR_EXTENSION, SEGMENTS_EXTENSION};
+use crate::holder::binding::Binding;
 use crate::holder::error::HolderError;
+use crate::holder::file_names::{MIRROR_EXTENSION, SEGMENTS_EXTENSION};
 use crate::holder::index_file::read_index;
 use crate::holder::progress::record_progress;
 use crate::holder::version::{HeldVersion, list_bindings};

@@ -4,7 +4,6 @@
 //! cannot stay in `versions/ID` for any other reason move to `orphaned/ID.RANDOM`, and move back if
 //! the catalog has their version again.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -12,17 +11,14 @@ use cep_layout::{VersionId, VersionInfo};
 
 use super::HolderWriter;
 use crate::files::{create_directories, get_parent_directory, ignore_not_found, sync_directory};
-use crate::holder::binding::{DATA_EXTENSION, SEGMENTS_EXTENSION};
 use crate::holder::directory::is_version_file;
 use crate::holder::error::HolderError;
+use crate::holder::file_names::{DATA_EXTENSION, SEGMENTS_EXTENSION};
 use crate::holder::index_file::list_numbered;
 use crate::holder::parts::has_publications;
 use crate::holder::progress::record_progress;
 use crate::holder::version::HeldVersion;
 use crate::io_error::IoContext;
-
-/// The sealed version of each directory in `orphaned` that has been read, if it has one.
-pub(super) type Orphans = BTreeMap<PathBuf, Option<VersionInfo>>;
 
 impl HolderWriter {
     /// Returns the directory of the node's files of `version`.

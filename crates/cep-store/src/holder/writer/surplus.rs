@@ -9,16 +9,10 @@
 use cep_layout::{RangeSet, VersionId};
 use cep_messages::replication::RunId;
 
-use super::HolderWriter;
-use crate::holder::binding::REPAIR_EXTENSION;
+use super::{HolderWriter, PreparedDeletion};
 use crate::holder::error::HolderError;
+use crate::holder::file_names::REPAIR_EXTENSION;
 use crate::holder::version::HeldVersion;
-
-pub(super) struct PreparedDeletion {
-    version: VersionId,
-    segments: RangeSet,
-    run: RunId,
-}
 
 impl HolderWriter {
     /// Allows `run` to delete copies of `segments`, in place of any earlier run.

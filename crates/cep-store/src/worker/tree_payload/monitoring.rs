@@ -1,6 +1,5 @@
 //! The write monitor of the large files of a tree. It marks inodes, while writes go by name.
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,21 +8,13 @@ use cep_layout::FileId;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
-use super::TreePayload;
+use super::{TreeMonitor, TreePayload};
 use crate::filesystem::has_other_writer;
 use crate::holder::progress::record_progress;
 use crate::worker::write_monitor::{MIN_MONITORED_BYTES, OwnAccess, WriteMonitor};
 
 /// Each file keeps one event in the monitor's queue, which holds 16,384.
 const MAX_MONITORED_FILE_COUNT: usize = 8192;
-
-pub(super) struct TreeMonitor {
-    monitor: WriteMonitor,
-    /// The inode of each file that has been tried, or `None` if it cannot be monitored.
-    inodes: Mutex<HashMap<FileId, Option<u64>>>,
-    /// Whether a write has gone to another inode than the monitored one.
-    has_replaced_file: AtomicBool,
-}
 
 impl TreePayload {
     pub fn start_monitor(&mut self) {

@@ -9,33 +9,21 @@
 use std::collections::HashMap;
 use std::io;
 
-use cep_layout::{FileRecord, Hash, RangeSet, SegmentRecord};
+use cep_layout::{Hash, RangeSet, SegmentRecord};
 use cep_proof::{Anchors, Block, Node, Tree, TreeSource, compute_hashes};
 use parking_lot::Mutex;
 
-use super::earlier_output::EarlierOutput;
-use super::reuse::BLOCK_LEVEL;
 use crate::holder::progress::run_steps_in_parallel;
-use crate::worker::WorkerStore;
 use crate::worker::error::StoreError;
+use crate::worker::reuse_queue::Comparison;
 use crate::worker::view::View;
+use crate::worker::{EarlierOutput, WorkerStore};
 
 /// A subtree that differs is fetched whole up to this level: 4 KiB.
 const MAX_UNPROBED_LEVEL: u8 = 4;
 
-pub(super) struct Comparison {
-    /// The earlier file.
-    pub file: FileRecord,
-    /// The nodes that the last round has probed. `None` before the first round.
-    regions: Option<Vec<Node>>,
-    probes: RangeSet,
-    /// The spans whose subtrees are equal, and that have yet to be copied.
-    equal_spans: RangeSet,
-    /// The hashes of the new tree that prove the equal subtrees.
-    verified_hashes: HashMap<Node, Hash>,
-    /// The hashes of the earlier bytes in the shape of the new tree, from [`BLOCK_LEVEL`] up.
-    earlier_hashes: HashMap<Node, Hash>,
-}
+/// The level of the nodes that are copied as one block: 1 MiB.
+pub(super) const BLOCK_LEVEL: u8 = 12;
 
 impl Comparison {
     /// Returns `None` unless the earlier output has all of the file `name`.

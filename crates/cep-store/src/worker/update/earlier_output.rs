@@ -4,26 +4,14 @@ use std::path::Path;
 
 use cep_layout::{FileRecord, RangeSet, RequestLayout};
 
-use super::is_same_dataset;
 use crate::holder::progress::run_steps_in_parallel;
 use crate::io_error::IoContext;
-use crate::worker::WorkerStore;
 use crate::worker::error::StoreError;
 use crate::worker::existing_output::ExistingOutput;
 use crate::worker::final_check::MAX_PASS_COUNT;
 use crate::worker::payload::Payload;
-use crate::worker::state::{OutputForm, OutputLock, StatePaths, StoredRequest, get_metadata};
-
-pub(super) struct EarlierOutput {
-    /// Reads the output. It holds every recorded block, of which only a check tells whether it is intact.
-    pub store: WorkerStore,
-    /// Whether its state is still in `request` and `journal`.
-    pub is_stored_request: bool,
-    request: StoredRequest,
-    paths: StatePaths,
-    /// The packed offsets of the files that existed at the start. The user may have deleted others.
-    present_bytes: RangeSet,
-}
+use crate::worker::state::{OutputForm, OutputLock, StoredRequest, get_metadata};
+use crate::worker::{EarlierOutput, WorkerStore};
 
 impl EarlierOutput {
     /// Returns the output if `request` has to update it. Fails if its state or its structure forbids
@@ -198,4 +186,8 @@ fn contains_working_directory(output: &Path) -> Result<bool, StoreError> {
     let is_directory = get_metadata(output)?.is_some_and(|metadata| metadata.is_dir());
     let paths = std::env::current_dir().ok().zip(output.canonicalize().ok());
     Ok(is_directory && paths.is_some_and(|(working, output)| working.starts_with(output)))
+}
+
+pub(super) fn is_same_dataset(left: &StoredRequest, right: &StoredRequest) -> bool {
+    left.layout.version().name.get_dataset() == right.layout.version().name.get_dataset()
 }

@@ -28,26 +28,17 @@ use std::sync::atomic::AtomicBool;
 use cep_layout::{FileId, SegmentRecord};
 use parking_lot::Mutex;
 
-use self::earlier_output::EarlierOutput;
-use self::reuse::ReuseQueue;
-use super::WorkerStore;
+use self::earlier_output::is_same_dataset;
 use super::error::StoreError;
-use super::open::{evict_state_file, is_request_on_disk};
 use super::payload::Payload;
-use super::state::{OutputLock, StatePaths, StoredRequest, get_metadata, remove_path};
+use super::reuse_queue::ReuseQueue;
+use super::state::{
+    OutputLock, StatePaths, StoredRequest, evict_state_file, get_metadata, is_request_on_disk,
+    remove_path,
+};
+use super::{EarlierOutput, Update, WorkerStore};
 use crate::holder::progress::run_steps_in_parallel;
 use crate::io_error::IoContext;
-
-/// What the store of an update has beside that of any request.
-pub(super) struct Update {
-    earlier: EarlierOutput,
-    /// The files of the payload that are hard links.
-    linked_files: HashSet<FileId>,
-    /// The first of those in which a check has found a wrong byte.
-    modified_file: OnceLock<FileId>,
-    queue: Mutex<ReuseQueue>,
-    are_probes_abandoned: AtomicBool,
-}
 
 /// The result of [`WorkerStore::open_update`].
 pub(super) enum Opening {
@@ -201,10 +192,6 @@ impl OutputLock {
 /// Returns what identifies the bytes of `segment` in any version.
 fn get_content(segment: &SegmentRecord) -> (&cep_layout::Hash, &cep_layout::Extent) {
     (&segment.root, &segment.extent)
-}
-
-fn is_same_dataset(left: &StoredRequest, right: &StoredRequest) -> bool {
-    left.layout.version().name.get_dataset() == right.layout.version().name.get_dataset()
 }
 
 /// Gives the payload the group and the mode of the output, which may keep other users out.

@@ -3,7 +3,7 @@
 //! Like the records of an earlier run, those bytes are *unverified* until a step has reported them, so
 //! the worker does not pull them. A copy is verified like a received block.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering;
 
 use cep_layout::{FileId, LEAF_BYTES, RangeSet, SegmentId, SegmentRecord};
@@ -11,44 +11,19 @@ use cep_messages::pull::{BlockOutcome, BlockRequest};
 use cep_proof::{Anchors, Node, get_covering_leaves, get_leaf_bytes};
 use parking_lot::Mutex;
 
-use super::comparison::Comparison;
-use super::earlier_output::EarlierOutput;
+use super::comparison::BLOCK_LEVEL;
 use crate::BlockSource;
 use crate::holder::progress::{record_progress, run_steps_in_parallel};
-use crate::worker::block_index::Entry;
+use crate::worker::block_index::{Entry, Evidence};
 use crate::worker::error::{StoreError, WriteError};
-use crate::worker::final_check::Evidence;
 use crate::worker::record::Record;
-use crate::worker::{Reverified, WorkerStore};
+use crate::worker::reuse_queue::{Comparison, ReuseQueue, Source, Task};
+use crate::worker::{EarlierOutput, Reverified, WorkerStore};
 
-/// The level of the nodes that are copied as one block: 1 MiB.
-pub(super) const BLOCK_LEVEL: u8 = 12;
 /// The blocks of one step. An interruption waits for a step.
 const STEP_BLOCK_COUNT: usize = 128;
 /// A changed segment is fetched whole if the earlier file has fewer of its leaves: 64 KiB.
 const MIN_COMPARED_LEAF_COUNT: u64 = 256;
-
-enum Source {
-    /// The leaves are held already.
-    Link,
-    /// This segment of the earlier output has the same root.
-    Segment(SegmentId),
-    File(Box<Comparison>),
-}
-
-struct Task {
-    segment: SegmentId,
-    /// The spans that no step has reported.
-    pending: RangeSet,
-    source: Source,
-}
-
-#[derive(Default)]
-pub(super) struct ReuseQueue {
-    ready: VecDeque<Task>,
-    /// The comparisons whose probes have yet to arrive.
-    waiting: Vec<Task>,
-}
 
 impl ReuseQueue {
     /// Finds a source for each segment of `store`, and makes those of `linked_files` held.

@@ -1,9 +1,9 @@
 //! `cep demo`: the main job on a temporary local cluster, driven through the public commands.
 
+mod setup;
 mod snapshot;
 mod workers;
 
-use std::path::Path;
 use std::process::Stdio;
 use std::time::Instant;
 
@@ -12,6 +12,7 @@ use cep_transport::Config;
 use clap::builder::RangedU64ValueParser;
 use tokio::process::Command;
 
+use self::setup::{Demo, VERSION, WORKER_LINK_LIMIT};
 use self::snapshot::{DEPTH_COUNT, LEVEL_BYTES, VARIABLES};
 use self::workers::Workers;
 use crate::launcher::Launcher;
@@ -19,13 +20,11 @@ use crate::local::{Counts, LocalCluster, StartOptions};
 use crate::process::{self, Termination, get_signal_name};
 use crate::terminal::{format_bytes, print_line};
 
-const VERSION: &str = "ocean@demo";
 const SCHEDULER_COUNT: usize = 3;
 const NODE_COUNT: usize = 4;
 /// Loopback is much faster than a real network, so these limits in bytes per second stand in for
 /// the links of nodes and workers.
 const NODE_UPLOAD_LIMIT: u64 = 2_000_000;
-const WORKER_LINK_LIMIT: u64 = 1_000_000;
 
 /// Start a temporary cluster, run many workers, kill the leader, and check every output
 ///
@@ -58,13 +57,6 @@ pub async fn run(arguments: Arguments, launcher: &Launcher) -> Result<()> {
     };
     workers.stop().await;
     result.and(demo.cluster.stop())
-}
-
-struct Demo<'a> {
-    launcher: &'a Launcher,
-    directory: &'a Path,
-    cluster: LocalCluster,
-    variables: [Vec<u8>; VARIABLES.len()],
 }
 
 impl Demo<'_> {

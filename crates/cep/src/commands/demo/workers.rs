@@ -9,8 +9,8 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 use tokio::sync::mpsc;
 
+use super::setup::{Demo, VERSION, WORKER_LINK_LIMIT};
 use super::snapshot::{Region, VARIABLES};
-use super::{Demo, VERSION, WORKER_LINK_LIMIT};
 
 /// The fields of a `cep get --json` line that the demo uses.
 #[derive(Deserialize)]

@@ -101,7 +101,7 @@ pub async fn run(
             Err(Error::retry("the output is complete, but COMMAND was not started").into())
         }
         None if transfer.is_none() => Ok(exit::SUCCESS),
-        None => relay(&arguments, &mut termination).await,
+        None => relay_output(&arguments, &mut termination).await,
     };
     let status = result.unwrap_or_else(|error| exit::report_error(&error));
     if let Some(transfer) = transfer {
@@ -385,7 +385,7 @@ fn summarize_error(error: Error) -> Summary {
 }
 
 /// Keeps the process alive during COMMAND and `--linger`, and returns the exit status.
-async fn relay(arguments: &Arguments, termination: &mut Termination) -> Result<u8> {
+async fn relay_output(arguments: &Arguments, termination: &mut Termination) -> Result<u8> {
     if arguments.is_stream() {
         stdout::close_stdout().context("cannot close stdout")?;
     }

@@ -30,7 +30,7 @@ pub enum Fault {
     RemoveReplacedMachine,
     RebuildFromSurvivor,
     RestoreAll,
-    RestoreInTurn,
+    RestoreSequentially,
     RestoreWithOverride,
     RebuildWithOverride,
     IsolateReplicaSet,
@@ -54,7 +54,7 @@ impl Fault {
         Self::RemoveReplacedMachine,
         Self::RebuildFromSurvivor,
         Self::RestoreAll,
-        Self::RestoreInTurn,
+        Self::RestoreSequentially,
         Self::RestoreWithOverride,
         Self::RebuildWithOverride,
         Self::IsolateReplicaSet,
@@ -119,7 +119,7 @@ impl Model {
             }
             Fault::RebuildFromSurvivor => _ = self.rebuild_from_survivor(),
             Fault::RestoreAll => _ = self.restore_all(false),
-            Fault::RestoreInTurn => _ = self.restore_all(true),
+            Fault::RestoreSequentially => _ = self.restore_all(true),
             Fault::RestoreWithOverride => _ = self.restore_with_override(),
             Fault::RebuildWithOverride => _ = self.rebuild_with_override(),
             Fault::IsolateReplicaSet => self.isolate_replica_set(index),
@@ -343,14 +343,14 @@ impl Model {
     }
 
     /// Returns all replicas to one backup, which abandons the later entries and moves. If that
-    /// `is_in_turn`, each starts before the next is stopped.
-    fn restore_all(&mut self, is_in_turn: bool) -> Option<()> {
+    /// `is_sequential`, each starts before the next is stopped.
+    fn restore_all(&mut self, is_sequential: bool) -> Option<()> {
         let mut backup = self.backups.choose(&mut self.rng)?.clone();
         self.addresses = backup.iter().map(|(replica, _)| replica.clone()).collect();
         (self.is_restoring, self.has_restored) = (true, true);
         backup.shuffle(&mut self.rng);
         for (replica, disk) in backup {
-            if is_in_turn {
+            if is_sequential {
                 self.run_until_fault();
             }
             for machine in &mut self.machines {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use cep_core::recovery::{EpochRecord, History, Recovery};
+use cep_core::recovery::{EpochRecord, LogHistory, Recovery};
 use cep_messages::epoch::Epoch;
 use cep_messages::raft::{Incarnation, LogPosition, ProbeReply, ReplicaId, ReplicaPosition};
 use cep_transport::SchedulerAddress;
@@ -65,7 +65,7 @@ pub enum Role {
 pub struct ReturnAttempt {
     pub address_count: usize,
     pub is_unanimous: bool,
-    pub consenting: BTreeSet<ReplicaId>,
+    pub approving: BTreeSet<ReplicaId>,
 }
 
 /// The reply to a probe, on its way.
@@ -73,7 +73,7 @@ pub struct PendingReply {
     pub responder: SchedulerAddress,
     pub reply: ProbeReply,
     pub metadata: ClusterMetadata,
-    pub history: Rc<History>,
+    pub history: Rc<LogHistory>,
     /// False if one of the two replicas is at a former address.
     pub is_current: bool,
 }
@@ -84,13 +84,13 @@ pub struct Process {
     pub recovery: Recovery,
     pub reported_moves: ReportedMoves,
     pub last_applied_move: Option<LogId>,
-    pub peer_histories: BTreeMap<ReplicaId, Rc<History>>,
-    pub diverged_peers: BTreeMap<ReplicaId, Rc<History>>,
+    pub peer_histories: BTreeMap<ReplicaId, Rc<LogHistory>>,
+    pub diverged_peers: BTreeMap<ReplicaId, Rc<LogHistory>>,
     /// The incarnation of each machine to which a connection is pooled.
     pub connections: BTreeMap<usize, Incarnation>,
     pub pending_replies: BTreeMap<ReplicaId, PendingReply>,
     /// The history that a leader's pooled connections have announced.
-    pub election_history: Rc<History>,
+    pub election_history: Rc<LogHistory>,
     pub acknowledged_at_start: LogPosition,
     /// Whether it has kept running through the confirmation of its replacement. An earlier reply can
     /// then still yield a bound.
@@ -102,7 +102,7 @@ pub struct Process {
     /// Whether it has kept running through a restore of the others.
     pub is_excluded: bool,
     /// The history of the last leader whose entries were accepted.
-    pub accepted_history: Rc<History>,
+    pub accepted_history: Rc<LogHistory>,
     pub commit_count: usize,
     pub applied_count: usize,
     pub applied: ClusterMetadata,
@@ -164,7 +164,7 @@ pub struct Machine {
     pub has_returned: bool,
     /// Whether a rebuild has given its name to another machine, without a move. It keeps restarting.
     pub is_abandoned: bool,
-    cached_history: RefCell<Option<(HistoryKey, Rc<History>)>>,
+    cached_history: RefCell<Option<(HistoryKey, Rc<LogHistory>)>>,
 }
 
 impl Machine {
@@ -188,7 +188,7 @@ impl Machine {
     pub fn start_process(&mut self, incarnation: Incarnation) {
         self.process = Process::new(self.id, &self.configured, incarnation, self.get_epoch());
         let stored = self.disk.metadata.clone();
-        let mut replay = MoveReplay::new(stored, ClusterMetadata::default(), History::default());
+        let mut replay = MoveReplay::new(stored, ClusterMetadata::default(), LogHistory::default());
         self.disk
             .log
             .iter()
@@ -219,7 +219,7 @@ impl Machine {
             .extend_metadata(self.disk.metadata.clone())
     }
 
-    pub fn get_history(&self) -> Rc<History> {
+    pub fn get_history(&self) -> Rc<LogHistory> {
         let last_id = self.disk.log.last().unwrap().0;
         let key = (
             last_id,
@@ -234,8 +234,8 @@ impl Machine {
             .clone()
     }
 
-    fn build_history(&self) -> History {
-        let mut history = History::default();
+    fn build_history(&self) -> LogHistory {
+        let mut history = LogHistory::default();
         for (index, (_, entry)) in self.disk.log.iter().enumerate() {
             extend_history(&mut history, entry);
             if index < self.process.applied_count

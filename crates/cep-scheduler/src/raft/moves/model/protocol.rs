@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use cep_core::recovery::{History, TermMarker};
+use cep_core::recovery::{LogHistory, TermMarker};
 use cep_messages::raft::ReplicaId;
 use cep_transport::{MAX_SCHEDULERS, SchedulerAddress};
 use rand::prelude::*;
@@ -36,7 +36,7 @@ impl Model {
         receiver: usize,
         mut sender: SchedulerAddress,
         metadata: ClusterMetadata,
-        history: &History,
+        history: &LogHistory,
     ) {
         if self.is_broken(Rule::KeepReportsPerAddress) {
             sender.address.clone_from(&sender.name);
@@ -46,7 +46,7 @@ impl Model {
         moves.handle_report(&sender, metadata, history, &own_history);
     }
 
-    pub(super) fn has_diverged(&mut self, own: &History, other: &History) -> bool {
+    pub(super) fn has_diverged(&mut self, own: &LogHistory, other: &LogHistory) -> bool {
         let has_diverged = own.diverges_from(other);
         self.check(
             self.has_restored || !has_diverged,

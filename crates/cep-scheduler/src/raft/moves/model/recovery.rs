@@ -12,7 +12,7 @@ use super::{
 };
 use crate::raft::{
     moves::{check_return, is_return_unstored, may_request_return},
-    network::Refusal,
+    network::RpcRefusal,
 };
 
 impl Model {
@@ -116,16 +116,16 @@ impl Model {
         let has_diverged =
             self.has_diverged(&own_history, &history) && !self.is_broken(Rule::IgnoreDivergedReply);
         let is_counted = is_current && !self.is_return_unconfirmed(index);
-        let ignores_contest = self.is_broken(Rule::IgnoreContestedReply);
+        let ignores_divergence = self.is_broken(Rule::IgnoreReplyWithDivergedPeer);
         let machine = &mut self.machines[index];
         let (had_bound, has_commit) = (machine.has_bound(), reply.committed.is_some());
         let process = &mut machine.process;
         if !has_diverged {
             process.diverged_peers.remove(&peer);
-            let is_contested = process.peer_histories.iter().any(|(&id, other)| {
+            let has_diverged_peer = process.peer_histories.iter().any(|(&id, other)| {
                 !process.recovery.is_excluded(id) && other.diverges_from(&history)
             });
-            if is_counted && (!is_contested || ignores_contest || has_commit) {
+            if is_counted && (!has_diverged_peer || ignores_divergence || has_commit) {
                 process.recovery.handle_reply(peer, reply);
                 if !had_bound && machine.has_bound() {
                     self.record_bound(index);
@@ -183,30 +183,30 @@ impl Model {
         }
     }
 
-    /// Lets a replaced replica exit, or ask `peer` for its consent.
+    /// Lets a replaced replica exit, or ask `peer` for its approval.
     pub(super) fn request_return(&mut self, sender: usize, peer: ReplicaId) -> Option<()> {
         let attempt = self.machines[sender].process.return_attempt.take();
         let mut attempt = attempt.or_else(|| self.start_return(sender))?;
         let current = self.connect_peer(sender, peer);
         let receiver = current.or_else(|| self.connect_configured(sender, peer))?;
         if let Err(refusal) = self.handle_return(sender, receiver, &attempt) {
-            if refusal != Refusal::Recovering && self.is_replacement_certain(sender) {
+            if refusal != RpcRefusal::Recovering && self.is_replacement_certain(sender) {
                 self.machines[sender].is_running = false;
                 self.events.insert("refused return");
             }
             return None;
         }
-        attempt.consenting.insert(peer);
+        attempt.approving.insert(peer);
         if current.is_none() && attempt.is_unanimous {
-            self.events.insert("consent from a former address");
+            self.events.insert("approval from a former address");
         }
-        let required_count = if self.is_broken(Rule::RequireAllConsents) {
+        let required_count = if self.is_broken(Rule::RequireAllApprovals) {
             self.replica_count / 2
         } else {
             self.replica_count - 1
         };
         let machine = &mut self.machines[sender];
-        if attempt.consenting.len() == required_count {
+        if attempt.approving.len() == required_count {
             if attempt.is_unanimous {
                 self.events.insert(match machine.disk.metadata.cluster_id {
                     Some(_) => "return of a backup",
@@ -214,7 +214,7 @@ impl Model {
                 });
                 return None;
             }
-            (attempt.is_unanimous, attempt.consenting) = (true, BTreeSet::new());
+            (attempt.is_unanimous, attempt.approving) = (true, BTreeSet::new());
         }
         machine.process.return_attempt = Some(attempt);
         None
@@ -240,7 +240,7 @@ impl Model {
             return Some(ReturnAttempt {
                 address_count: machine.get_known_metadata().count_addresses(&address.name),
                 is_unanimous: false,
-                consenting: BTreeSet::new(),
+                approving: BTreeSet::new(),
             });
         }
         if self.is_replacement_certain(sender) {
@@ -270,21 +270,21 @@ impl Model {
         sender: usize,
         receiver: usize,
         attempt: &ReturnAttempt,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RpcRefusal> {
         let address = self.machines[sender].get_address().clone();
         let successor = self.connect_peer(receiver, self.machines[sender].id);
         let machine = &self.machines[receiver];
         let (peer, known) = (machine.id, machine.get_known_metadata());
         let conditions = [
             (
-                Rule::ConsentOnlyToConfiguredAddress,
+                Rule::ApproveOnlyConfiguredAddress,
                 machine.process.configured.contains(&address),
             ),
             (
-                Rule::ConsentOnlyWithoutSuccessor,
+                Rule::ApproveOnlyWithoutSuccessor,
                 successor.is_none_or(|index| index == sender),
             ),
-            (Rule::ConsentOnlyWithoutBound, !machine.has_bound()),
+            (Rule::ApproveOnlyWithoutBound, !machine.has_bound()),
         ];
         if conditions.iter().all(|&(_, holds)| holds) {
             self.machines[sender].process.waiting_peers.insert(peer);
@@ -299,7 +299,7 @@ impl Model {
                 .metadata
                 .record_return(&known, &address);
             if known.find_successor(&address).is_some() {
-                self.record_step(format!("{receiver} consents to {sender}"));
+                self.record_step(format!("{receiver} approves {sender}"));
                 self.record_return(sender);
             }
         }

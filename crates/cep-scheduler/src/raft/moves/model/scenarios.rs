@@ -67,9 +67,9 @@ impl Model {
         self.run_probes(&[SUCCESSOR]);
     }
 
-    /// Completes a move. The emptied former machine then obtains both consents of the first phase of a
+    /// Completes a move. The emptied former machine then obtains both approvals of the first phase of a
     /// return, while the successor is partitioned. Returns the disk of machine 0 before that.
-    fn obtain_preliminary_consents(&mut self) -> Disk {
+    fn obtain_preliminary_approvals(&mut self) -> Disk {
         self.start_successor();
         assert!(self.commit_command(0, None));
         self.apply_committed_entries(&[1, SUCCESSOR]);
@@ -85,8 +85,8 @@ impl Model {
 
     /// The former machine restarts when only machine 0 has stored its return. The two commit an entry,
     /// and machine 0 then restarts from a backup that precedes the return.
-    fn lose_only_consent_to_return(&mut self) {
-        let backup = self.obtain_preliminary_consents();
+    fn lose_only_approval_of_return(&mut self) {
+        let backup = self.obtain_preliminary_approvals();
         self.request_return(FORMER, 0);
         self.restart_machines(&[FORMER]);
         self.run_probes(&[0, 1, FORMER]);
@@ -140,12 +140,12 @@ fn two_machines_of_an_unconfirmed_move_lose_no_entry() {
     }
 }
 
-/// Machine 0 loses the disk with its consent. That retracts its report, so machine 1 could vote for
+/// Machine 0 loses the disk with its approval. That retracts its report, so machine 1 could vote for
 /// the successor, which has kept running.
 #[test]
 fn retracted_report_of_a_return_loses_no_entry() {
     check_scenario(Rule::ConfirmReturn, Violation::LostEntry, |model| {
-        model.lose_only_consent_to_return();
+        model.lose_only_approval_of_return();
         model.run_probes(&[0]);
         model.cut_links.clear();
         for _ in 0..2 {
@@ -154,11 +154,11 @@ fn retracted_report_of_a_return_loses_no_entry() {
     });
 }
 
-/// Machine 0 loses the disk with its consent, and restarts together with machine 1 and the successor.
+/// Machine 0 loses the disk with its approval, and restarts together with machine 1 and the successor.
 #[test]
-fn restart_after_a_lost_consent_yields_no_low_bound() {
+fn restart_after_a_lost_approval_yields_no_low_bound() {
     check_scenario(Rule::ConfirmReturn, Violation::LowBound, |model| {
-        model.lose_only_consent_to_return();
+        model.lose_only_approval_of_return();
         model.restart_without_former_machine();
     });
 }
@@ -168,7 +168,7 @@ fn restart_after_a_lost_consent_yields_no_low_bound() {
 #[test]
 fn commit_of_a_leader_does_not_confirm_a_return() {
     check_scenario(Rule::ConfirmReturn, Violation::LowBound, |model| {
-        let backup = model.obtain_preliminary_consents();
+        let backup = model.obtain_preliminary_approvals();
         model.cut_links.clear();
         model.run_probes(&[0, 1]);
         model.isolate_machines(&[0, 1]);
