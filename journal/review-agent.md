@@ -8,13 +8,10 @@
 | `syscr` omits `io_submit`, so consecutive calls looked like one, and the reader got SIGBUS in place of `EIO` | No signal for the calls that `syscr` omits. The same script |
 | A `preadv` with 16 unaligned buffers returned 2,064,480 of 4,194,304 bytes: its requests have less than 255 pages of data | A request of more than 512 KiB may continue. The same script |
 | The mount collected a call's whole length, although the kernel reads at most 2 GiB (found by reading) | The length is truncated. That memory is still outside `--memory`, which the guide now says |
-| An agent watches only the holders of bytes that its cache lacks. Chaos seed 59 had two `BoundedSilence` violations: slow tasks completed from the cache 32 s after the loss of their holder. With the agent killed after 28 s, the report came after 40.2 s (40.1 s at 4cb6b50, 12.0 s if both die at once) | Open: `agent_cache_delays_report.py` |
+| An agent watches only the holders of bytes that its cache lacks. Chaos seed 59 had two `BoundedSilence` violations: slow tasks completed from the cache 32 s after the loss of their holder. With the agent killed after 28 s, the report came after 40.2 s (40.1 s at 4cb6b50, 12.0 s if both die at once) | [Fixed](bugs/agent-cache-delays-report.md) |
 
 Without `FUSE_ASYNC_DIO`, `io_submit` has one read in flight per thread, and one of more than 1020 KiB can return short. The alternative was to guess from `/proc` whether a
 running thread is about to sleep. io_uring was not tested.
-
-The open issue needs a decision. Either the agent's cache counts as a source, and the promise and the checker change, or the agent also watches the holders of cached bytes.
-A task must then report without leaving its agent, or it would fail although the cache can complete it.
 
 ## What held
 

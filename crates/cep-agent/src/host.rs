@@ -48,7 +48,9 @@ pub(crate) struct Group {
 }
 
 pub(crate) struct GroupStatus {
+    /// The needed positions without a holder that answers, outside the cache and within it.
     pub unsupported: RangeSet,
+    pub unsupported_cached: RangeSet,
     pub stall: Stall,
 }
 

@@ -1,8 +1,8 @@
-"""An agent does not watch the holders of bytes that are in its cache, so its end restarts the 30 s.
+"""An agent serves slow downloads from its cache after the loss of the only holder, and then ends.
 
-Trigger: a slow download is served from the cache. The only holder is killed, and the agent 28 s later.
+Trigger: the holder is killed. One download needs 34 s. The agent is killed when that has ended, while the other still lacks bytes.
 CONTROL=1 kills both at once.
-Expected: the download reports its range within 30 s of the loss of the holder.
+Expected: both report their range within 30 s of the loss. The first completes from the cache, and the second ends as unavailable.
 """
 
 import time
@@ -20,13 +20,22 @@ wait_until(lambda: "cep-agent/" in Path("/proc/net/unix").read_text(), "agent")
 first_run = cluster.start_get("ocean@v1", "first", content, "a")
 assert first_run.process.wait(60) == 0, "the first download has failed"
 
-run = cluster.start_get("ocean@v1", "second", content, "a", "--download-limit=100kB")
-wait_until(lambda: run.get_maximum("agent_bytes"), "bytes from the agent")
+runs = [cluster.start_get("ocean@v1", limit, content, "a", f"--download-limit={limit}") for limit in ["300kB", "30kB"]]
+wait_until(lambda: all(run.get_maximum("agent_bytes") for run in runs), "bytes from the agent")
 lost_at = time.monotonic()
 cluster.kill_server("holder-0")
-time.sleep(0 if IS_CONTROL else 28)
+if not IS_CONTROL:
+    runs[0].process.wait(120)
 cluster.kill_server("agent")
-while time.monotonic() < lost_at + 60 and not run.list_reports():
-    time.sleep(0.2)
-delay_s = min((report["seen_at"] for report in run.list_reports()), default=float("inf")) - lost_at
-exit_with_verdict(delay_s > 30, f"seconds until the report: {delay_s:.1f}")
+statuses = [run.process.wait(120) for run in runs]
+
+
+def get_report_delay(run):
+    """Return the seconds from the loss to the first report, or else to the exit."""
+    wait_until(run.get_summary, "summary")
+    return min(event["seen_at"] for event in [*run.list_reports(), run.get_summary()]) - lost_at
+
+
+delays_s = [round(get_report_delay(run), 1) for run in runs]
+is_broken = max(delays_s) > 30 or statuses != [3 if IS_CONTROL else 0, 3]
+exit_with_verdict(is_broken, f"seconds until the reports: {delays_s}; exit statuses: {statuses}")

@@ -361,6 +361,7 @@ impl GroupReceiver {
         if self.is_active {
             let describe = |worker: &Worker| GroupStatus {
                 unsupported: worker.get_unsupported(),
+                unsupported_cached: worker.get_unsupported_cached(),
                 stall: worker.describe_stall(),
             };
             let status = Arc::new(receiver.inspect(describe));

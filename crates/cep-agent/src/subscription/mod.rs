@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use cep_core::worker::{Positions, Stall, StallReason};
 use cep_layout::RangeSet;
-use cep_peer::internal::agent_protocol::{DemandChange, Status, Subscribe};
+use cep_peer::internal::agent_protocol::{DemandChange, Status, Subscribe, Support};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
 use cep_session::run_blocking;
 use cep_transport::{Error, RateLimiter};
@@ -339,17 +339,24 @@ impl Subscription {
     }
 
     fn get_status(&self, token: u128) -> Status {
-        let state = self.state.lock();
+        let (is_monitor, state) = (self.is_monitor(), self.state.lock());
         let (group, status) = (state.group.upgrade(), &state.status);
-        let unsupported = status.iter().flat_map(|status| &status.unsupported);
-        let missing = unsupported
-            .flat_map(|range| cep_core::worker::clip_positions(&state.queue.missing, range));
-        let mut parts = missing.flat_map(|range| self.positions.split(range));
+        let lacks_any = |positions: &RangeSet| {
+            let clip = |range| cep_core::worker::clip_positions(&state.queue.missing, range);
+            let missing = positions.iter().flat_map(clip);
+            let mut parts = missing.flat_map(|range| self.positions.split(range));
+            parts.any(|(segment, range)| self.positions.has_selected_leaf(segment, &range))
+        };
+        let support = match status {
+            Some(status) if lacks_any(&status.unsupported) => Support::None,
+            // The reads that a monitor watches get the cached bytes.
+            Some(status) if !is_monitor && lacks_any(&status.unsupported_cached) => Support::Cache,
+            _ => Support::Holders,
+        };
         let (reason, nodes) = (StallReason::Queued, Vec::new());
         Status {
             token,
-            is_unsupported: parts
-                .any(|(segment, range)| self.positions.has_selected_leaf(segment, &range)),
+            support,
             stall: (status.as_ref()).map_or(Stall { reason, nodes }, |status| status.stall.clone()),
             receiver: group.map(|group| group.peer),
         }

@@ -32,6 +32,8 @@ pub trait LeafMap {
 pub struct Scope<'a> {
     /// The positions for which a leader that is planning has no holder.
     pub lost_by_leader: Option<&'a RangeSet>,
+    /// Whether the leader takes some watched positions for complete, and so would not name their loss.
+    pub has_unplanned_positions: bool,
     /// The saturated holders for which the reader waits. The watch sends them no ping, so the leader's
     /// judgement and their leases make them suspect.
     pub queued_nodes: Option<&'a BTreeMap<NodeId, ThrottledSource>>,
@@ -209,6 +211,15 @@ impl AvailabilityWatch {
         (self.started_at, self.credit) = (now, credit);
     }
 
+    /// The reader watches nothing at `now`. Its next update counts as the first.
+    pub fn suspend(&mut self, now: Duration) {
+        *self = Self {
+            holders: std::mem::take(&mut self.holders),
+            shares_trust: self.shares_trust,
+            ..Self::new(self.version, now)
+        };
+    }
+
     /// Continues the watches that it may have replaced, so that a series of short ones also suspects a holder.
     pub fn share_trust(&mut self) {
         self.shares_trust = true;
@@ -301,6 +312,7 @@ impl AvailabilityWatch {
         self.update_unsupported(monitor, missing);
         self.update_report(now, monitor);
         let needs_revisions = scope.lost_by_leader.is_none_or(|lost| !lost.is_empty())
+            || scope.has_unplanned_positions
             || self.holders.values().any(|holder| holder.is_suspect);
         if waited >= QUERY_INTERVAL {
             monitor.request_liveness(now, needs_revisions);

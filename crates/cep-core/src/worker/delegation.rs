@@ -1,7 +1,9 @@
 //! A request whose bytes come from the agent of its host.
 //!
-//! It pulls nothing, watches no holder, and reports only its counters. [`Worker::end_delegation`] makes
-//! it an ordinary request, which goes on with what it has, until [`Worker::resume_delegation`].
+//! It pulls nothing, and reports only its counters to the leader. It watches its holders only while the
+//! agent serves bytes whose holders do not answer. Such a report stays pending, and outlasts the agent.
+//! [`Worker::end_delegation`] makes it an ordinary request, which goes on with what it has, until
+//! [`Worker::resume_delegation`].
 
 use std::time::Duration;
 
@@ -9,7 +11,7 @@ use cep_layout::{PeerId, RangeSet, SegmentId};
 
 use super::leader_view::LeaderView;
 use super::{Action, Delegation, Stall, StallReason, Worker};
-use crate::monitor::AvailabilityWatch;
+use crate::monitor::{AvailabilityWatch, HolderMonitor, Scope};
 
 /// The positions of a block from the agent, which are in flight while it is stored.
 pub struct AcceptedBlock(RangeSet);
@@ -22,6 +24,7 @@ impl Worker {
             stall: Stall { reason, nodes },
             receiver: None,
             lost: RangeSet::new(),
+            is_watching: false,
         });
     }
 
@@ -32,11 +35,45 @@ impl Worker {
     /// Makes the request pull by itself. No agent has vouched for its holders during `doubt`, which
     /// counts toward the report of a range that turns out to have none.
     pub fn end_delegation(&mut self, now: Duration, doubt: Duration) {
+        self.start_watching(now, doubt);
         if self.delegation.take().is_some() {
             self.leader = LeaderView::new(now);
             self.first_ping_at = Some(now);
-            self.watch.add_credit(now, doubt);
             self.reporter.set_attached(false);
+        }
+    }
+
+    /// Makes the delegated request watch its holders, unless it does. `doubt` is as in [`Worker::end_delegation`].
+    pub fn start_watching(&mut self, now: Duration, doubt: Duration) {
+        if let Some(delegation) = &mut self.delegation
+            && !std::mem::replace(&mut delegation.is_watching, true)
+        {
+            self.watch.add_credit(now, doubt);
+        }
+    }
+
+    /// The agent has vouched for the holders of all missing leaves, which withdraws any report.
+    pub fn stop_watching(&mut self, now: Duration) {
+        if let Some(delegation) = &mut self.delegation
+            && std::mem::take(&mut delegation.is_watching)
+        {
+            self.watch.suspend(now);
+            self.update_report(now, &self.coverage.get_missing());
+        }
+    }
+
+    /// The periodic check of a delegated request.
+    pub(super) fn check_delegated_holders(&mut self, now: Duration, monitor: &mut HolderMonitor) {
+        if !self.delegation.as_ref().is_some_and(|it| it.is_watching) {
+            return;
+        }
+        let (missing, positions) = (self.coverage.get_missing(), &self.coverage.positions);
+        (self.watch).update(now, monitor, positions, &missing, Scope::default());
+        if (self.leader).take_periodic_refresh(now, &self.watch.get_verdict().unsupported) {
+            self.actions.push_back(Action::RefreshHolders);
+        }
+        if self.is_acknowledged {
+            self.update_report(now, &missing);
         }
     }
 

@@ -3,6 +3,8 @@
 //! Its selection is the union of theirs, and it pulls only what a task still lacks. A position that
 //! is neither missing nor cached is *dormant*. The leader sees its cell as complete and expired, and
 //! it becomes missing again when a task needs it.
+//!
+//! It watches the holders of all that a task lacks, also of what the cache has for that task.
 
 use std::ops::Range;
 
@@ -53,6 +55,7 @@ impl Worker {
             self.reporter.request_snapshot();
         }
         (state.ordered_bytes, self.download_limit) = (demand.ordered_bytes, demand.download_limit);
+        state.needed = demand.needed;
         let has_moved = coverage.deferred != demand.deferred;
         (state.has_changed, coverage.deferred) = (state.has_changed | has_moved, demand.deferred);
         if has_moved && self.is_low_on_work() {
@@ -64,6 +67,7 @@ impl Worker {
 
     /// Gives up every missing position, so that no child waits for it. Nothing more may be pulled.
     pub fn clear_demand(&mut self) {
+        (self.demand.iter_mut()).for_each(|state| state.needed = RangeSet::new());
         for range in self.coverage.get_missing() {
             self.coverage.resolve(range);
         }
@@ -120,6 +124,17 @@ impl Worker {
     /// Returns the missing positions of which each holder is suspect or lists them as absent.
     pub fn get_unsupported(&self) -> RangeSet {
         (self.coverage).intersect_missing(&self.watch.get_verdict().unsupported)
+    }
+
+    /// Returns the cached positions that a task lacks, and that are unsupported in the same sense.
+    pub fn get_unsupported_cached(&self) -> RangeSet {
+        (self.watch.get_verdict().unsupported).subtract(&self.get_unsupported())
+    }
+
+    /// Returns [`Demand::needed`], which is empty outside an agent.
+    pub(super) fn get_needed(&self) -> &RangeSet {
+        static EMPTY: RangeSet = RangeSet::new();
+        self.demand.as_ref().map_or(&EMPTY, |state| &state.needed)
     }
 
     /// Returns the limit of the bytes of further pulls.

@@ -48,6 +48,7 @@ impl LeaderView {
     pub fn get_scope(&self, now: Duration) -> Scope<'_> {
         Scope {
             lost_by_leader: self.is_current(now).then_some(&self.repeatedly_lost),
+            has_unplanned_positions: false,
             queued_nodes: Some(&self.queued_nodes),
         }
     }
@@ -90,6 +91,15 @@ impl LeaderView {
         let is_due = now >= self.next_refresh_at
             && self.is_current(now)
             && !unsupported.subtract(&settled).is_empty();
+        if is_due {
+            self.next_refresh_at = now + SUSPICION_TIMEOUT;
+        }
+        is_due
+    }
+
+    /// Like [`Self::take_refresh`], for a request that no leader plans for.
+    pub fn take_periodic_refresh(&mut self, now: Duration, unsupported: &RangeSet) -> bool {
+        let is_due = now >= self.next_refresh_at && !unsupported.is_empty();
         if is_due {
             self.next_refresh_at = now + SUSPICION_TIMEOUT;
         }

@@ -99,6 +99,7 @@ pub(super) struct OutstandingPull {
 
 #[derive(Default)]
 pub(super) struct DemandState {
+    needed: RangeSet,
     dormant: PositionSet,
     ordered_bytes: Option<u64>,
     /// The limit of the bytes of all outstanding pulls.
@@ -113,6 +114,8 @@ pub(super) struct Delegation {
     pub receiver: Option<PeerId>,
     /// The positions that have become missing since the agent was last told.
     pub lost: RangeSet,
+    /// Whether the request watches its holders itself.
+    pub is_watching: bool,
 }
 
 /// What the driver must do.

@@ -78,12 +78,21 @@ impl Worker {
         }
         self.check_admission(now, monitor);
         self.cancel_superseded_pulls();
-        if self.coverage.is_complete() || self.delegation.is_some() {
+        if self.delegation.is_some() {
+            return self.check_delegated_holders(now, monitor);
+        }
+        let missing = self.coverage.get_missing();
+        let cached = self.get_needed().subtract(&missing);
+        if self.coverage.is_complete() && cached.is_empty() {
+            if self.demand.is_some() {
+                self.watch.suspend(now);
+            }
             return;
         }
         self.check_sources(now);
-        let (missing, scope) = (self.coverage.get_missing(), self.leader.get_scope(now));
-        (self.watch).update(now, monitor, &self.coverage.positions, &missing, scope);
+        let (watched, mut scope) = (missing.union(&cached), self.leader.get_scope(now));
+        scope.has_unplanned_positions = !cached.is_empty();
+        (self.watch).update(now, monitor, &self.coverage.positions, &watched, scope);
         self.ping_unused_holders(now, monitor, &missing);
         self.verify_throttled_nodes(now, monitor);
         self.update_direct_pulls(now, &missing);
@@ -170,10 +179,7 @@ impl Worker {
 
     /// Returns the cause of the current [`Worker::get_idle_time`].
     pub fn describe_stall(&self) -> Stall {
-        let (unsupported, missing) = (
-            &self.watch.get_verdict().unsupported,
-            self.coverage.get_missing(),
-        );
+        let (unsupported, missing) = (&self.get_unsupported(), self.coverage.get_missing());
         let pulls = || self.pulls.values().chain(self.late_pulls.values());
         if missing.is_empty() || self.is_storing() {
             let (reason, nodes) = (StallReason::SlowOutput, Vec::new());

@@ -65,7 +65,8 @@ impl Worker {
         let mut groups = verdict.reported.clone();
         groups.retain(|(_, positions)| self.has_selected_leaf(positions));
         let reported: RangeSet = groups.iter().flat_map(|(_, positions)| positions).collect();
-        let state = if groups.is_empty() || verdict.is_arriving || self.leader.has_busy_relay(now) {
+        let has_relay = self.delegation.is_some() || self.leader.has_busy_relay(now);
+        let state = if groups.is_empty() || verdict.is_arriving || has_relay {
             ReportState::Pending
         } else if verdict.is_lost && self.leader.has_named_holders(now, &reported) {
             ReportState::Confirmed

@@ -9,7 +9,7 @@ use crate::monitor::{SUSPICION_TIMEOUT, UnavailableReason};
 /// What a report of unavailable ranges means for its request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ReportState {
-    /// There is no report, or relays are delivering reported bytes, or a scheduler is about to answer.
+    /// There is no report, or relays or an agent are delivering reported bytes, or a scheduler is about to answer.
     #[default]
     Pending,
     /// A holder may still have the bytes, or no leader has said whether there are further holders.

@@ -2,7 +2,8 @@
 //!
 //! The agent judges no range as unavailable. It only *vouches* that every missing leaf has a holder
 //! that is not suspect. Once it stops, for whatever reason, the task goes on by itself, and the time
-//! since then counts toward its report.
+//! since then counts toward its report. If the cache has those leaves, the task stays, and only watches
+//! their holders by itself.
 
 use std::io::BufReader;
 use std::net::Shutdown;
@@ -22,7 +23,7 @@ use rustix::net::SendFlags;
 use tokio::sync::Notify;
 
 use super::buffer::ReceiveBuffer;
-use super::protocol::{BlockFrame, DemandChange, Status, StreamDemand, Subscribe};
+use super::protocol::{BlockFrame, DemandChange, Status, StreamDemand, Subscribe, Support};
 use crate::Holders;
 use crate::pull::Receiver;
 
@@ -136,15 +137,23 @@ impl Feed {
                 if sockets.is_none() {
                     sockets = Some(self.start_threads(status.token, &threads).await?);
                 }
-                if status.is_unsupported || doubt.duration.read_elapsed() >= MAX_DOUBT {
+                let duration = doubt.duration.read_elapsed();
+                if status.support == Support::None || duration >= MAX_DOUBT {
                     return Some(());
                 }
-                if age.read_elapsed() >= vouches_at {
+                let is_informed = age.read_elapsed() >= vouches_at;
+                if is_informed {
                     (doubt.duration, doubt.attempt_count) =
                         (Stopwatch::start_at(Duration::ZERO), 0);
                 }
-                (self.receiver)
-                    .update(|worker, _| worker.handle_agent_status(status.stall, status.receiver));
+                self.receiver.update(|worker, now| {
+                    if status.support == Support::Cache {
+                        worker.start_watching(now, duration);
+                    } else if is_informed {
+                        worker.stop_watching(now);
+                    }
+                    worker.handle_agent_status(status.stall, status.receiver);
+                });
                 self.receiver.demand_changed.notify_one();
             }
         };

@@ -58,11 +58,21 @@ pub enum DemandChange {
 pub struct Status {
     /// Names the subscription on its connections for blocks.
     pub token: u128,
-    /// Whether the task lacks a leaf of which each holder is suspect or lists it as absent.
-    pub is_unsupported: bool,
+    pub support: Support,
     /// What the task is waiting for, if it receives nothing.
     pub stall: Stall,
     pub receiver: Option<PeerId>,
+}
+
+/// Where the leaves that a task lacks can come from.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Support {
+    /// Each has a holder that is not suspect and does not list it as absent.
+    Holders,
+    /// Those without such a holder are in the agent's cache.
+    Cache,
+    /// Some have neither.
+    None,
 }
 
 /// Blocks whose data is consecutive in one slot of the shared buffer.

@@ -1,6 +1,7 @@
 //! Scripted scenarios for one worker. The simulator covers random faults across many.
 
 mod admission;
+mod agent;
 mod availability;
 mod confirmation;
 mod deadlines;

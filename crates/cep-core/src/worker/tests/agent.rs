@@ -1,0 +1,92 @@
+//! The loss of a holder whose bytes are in the cache of an agent.
+
+use super::*;
+use crate::monitor::QUERY_INTERVAL;
+
+/// Returns the receiver of an agent that has cached everything, and whose tasks have ended long ago.
+fn create_idle_receiver() -> (Scenario, Demand) {
+    let mut scenario = Scenario::new();
+    let demand = Demand {
+        needed: scenario.worker.coverage.get_missing(),
+        ..Demand::default()
+    };
+    scenario.worker.set_demand(demand.clone());
+    scenario.run(Duration::from_secs(1), &serve_all);
+    for segment in [0, 1] {
+        let leaves = scenario.layout.get_selected_leaves(segment, 0..FILE_BYTES);
+        scenario.worker.handle_cached(segment, &leaves);
+    }
+    scenario.worker.set_demand(Demand::default());
+    scenario.run(Duration::from_secs(60), &serve_all);
+    (scenario, demand)
+}
+
+/// Returns a task whose agent has just said that only its cache has some missing bytes.
+fn create_watching_task() -> Scenario {
+    let mut scenario = Scenario::new();
+    scenario.worker.delegate();
+    scenario.set_fault(1, Fault::Dead);
+    scenario.run(SUSPICION_TIMEOUT + Duration::from_secs(1), &serve_all);
+    (scenario.worker).start_watching(scenario.now, Duration::from_secs(1));
+    scenario
+}
+
+#[test]
+fn agent_notices_the_death_of_the_holder_of_cached_bytes() {
+    let (mut scenario, demand) = create_idle_receiver();
+    scenario.worker.set_demand(demand);
+    for _ in 0..200 {
+        scenario.run(Duration::from_millis(100), &serve_all);
+        assert!(scenario.worker.get_unsupported_cached().is_empty());
+    }
+
+    scenario.set_fault(1, Fault::Dead);
+    scenario.run(SUSPICION_TIMEOUT + Duration::from_secs(1), &serve_all);
+
+    assert!(!scenario.worker.get_unsupported_cached().is_empty());
+    assert!(scenario.worker.get_unsupported().is_empty());
+}
+
+#[test]
+fn agent_notices_the_deletion_of_cached_bytes() {
+    let (mut scenario, demand) = create_idle_receiver();
+    scenario.worker.set_demand(demand);
+    scenario.run(Duration::from_secs(20), &serve_all);
+
+    scenario.absences.leaves = vec![(1, Absence::NotHeld, (0..FILE_BYTES).into())];
+    scenario.run(2 * QUERY_INTERVAL, &serve_all);
+
+    assert!(!scenario.worker.get_unsupported_cached().is_empty());
+}
+
+#[test]
+fn report_of_a_task_stays_pending_and_outlasts_its_agent() {
+    let mut scenario = create_watching_task();
+    let reported_at = scenario.wait_for_report(&serve_all);
+    assert!(reported_at < UNAVAILABLE_THRESHOLD + Duration::from_secs(2));
+    scenario.assert_report_stays(Duration::from_secs(60));
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
+    let pull_count = scenario.count_actions(|action| matches!(action, Action::Pull(_)));
+    assert_eq!(pull_count, 0);
+
+    (scenario.worker).end_delegation(scenario.now, Duration::ZERO);
+    scenario.worker.handle_attached();
+
+    scenario.assert_report_stays(Duration::from_secs(10));
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}
+
+#[test]
+fn report_of_a_task_is_withdrawn_when_its_agent_vouches_again() {
+    let mut scenario = create_watching_task();
+    scenario.wait_for_report(&serve_all);
+    let count_announcements =
+        |scenario: &Scenario| scenario.count_actions(|it| *it == Action::AnnounceUnavailable);
+    let announcement_count = count_announcements(&scenario);
+
+    scenario.worker.stop_watching(scenario.now);
+    scenario.run(TICK, &serve_all);
+
+    assert_eq!(scenario.worker.list_unavailable(), []);
+    assert_eq!(count_announcements(&scenario), announcement_count + 1);
+}
