@@ -10,8 +10,7 @@
 | The mount collected a call's whole length, although the kernel reads at most 2 GiB (found by reading) | The length is truncated. That memory is still outside `--memory`, which the guide now says |
 | An agent watches only the holders of bytes that its cache lacks. Chaos seed 59 had two `BoundedSilence` violations: slow tasks completed from the cache 32 s after the loss of their holder. With the agent killed after 28 s, the report came after 40.2 s (40.1 s at 4cb6b50, 12.0 s if both die at once) | [Fixed](bugs/agent-cache-delays-report.md) |
 
-Without `FUSE_ASYNC_DIO`, `io_submit` has one read in flight per thread, and one of more than 1020 KiB can return short. The alternative was to guess from `/proc` whether a
-running thread is about to sleep. io_uring was not tested.
+Without `FUSE_ASYNC_DIO`, an `io_submit` of more than 1020 KiB could return short, so it is [on again](review-mount.md#which-short-reads-can-be-prevented). io_uring was not tested.
 
 ## What held
 

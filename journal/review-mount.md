@@ -29,6 +29,19 @@ completed read calls (`syscr`), which Yama does not restrict, tells a later requ
 tested, since this kernel lacks it; `preadv` takes the same path. Cached reads with `dd` ran at 2.3 GB/s against 2.7 and 2.5 before for calls of 1 and 8 MiB,
 and one call of 500 MiB at 1.2 GB/s both times (one run each, on a busy machine).
 
+## Which short reads can be prevented
+
+`fuse_direct_io` in the kernel's `fs/fuse/file.c` sends one request at a time, and ends with the bytes so far if there are any, whatever the error. A request has an offset, a
+length and a thread, but nothing of its call. So one read of 2 MiB and two of 1 MiB give the same two requests. If the holder dies between them, the two calls
+must get bytes and then `EIO`, and the same replies make the single call short. **No file system can prevent that from its requests alone.** An oversized reply once reset the
+count, but the kernel refuses it before that. `hidden_reader_of_mount_gets_short_read.py` shows the case in which `/proc` cannot help either.
+
+| Case | Mechanism |
+|---|---|
+| `io_submit`, io_uring | `FUSE_ASYNC_DIO` is on again: the kernel then collects the errors of all requests. Older kernels take that path only with `O_DIRECT`. A thread that does not wait is recognized by its growing CPU time, once for each open file |
+| Hundreds of small buffers | Their requests can have 256 bytes, and a look at `/proc` for each would slow every small read. Only a request that fails now looks: the call's offset argument, or the descriptor's position, which the kernel advances at its end, shows whether it has earlier bytes |
+| Those without the right to trace | Open. Counting calls at every small request would also send SIGBUS to asynchronous readers, whose calls are not counted |
+
 ## Cancelled read-ahead was fetched again
 
 `test_readers_share_few_more_bytes_than_they_read` failed once in CI: 16 readers of the same 2 MiB made the holder send 4.05 MiB. It was no noise. A reader that

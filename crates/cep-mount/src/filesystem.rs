@@ -139,7 +139,7 @@ impl Filesystem {
         let inode = self.get_valid_inode(number).await?;
         let file = self.namespace.open_file(&inode.version, &inode.entry);
         let (file, handle) = (file.map_err(|_| Errno::EISDIR)?, self.create_handle());
-        let reader = Arc::new(FileReader::new(file));
+        let reader = Arc::new(FileReader::new(file, number.0));
         self.files.lock().insert(handle, (number, reader));
         Ok(handle)
     }
@@ -265,10 +265,11 @@ impl fuser::Filesystem for Adapter {
         let required = InitFlags::FUSE_DO_READDIRPLUS;
         (config.add_capabilities(required))
             .map_err(|flags| io::Error::other(format!("the kernel lacks {flags:?}")))?;
-        let optional = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
+        // With `FUSE_ASYNC_DIO`, the failure of any request fails all of an asynchronous call.
+        let optional = InitFlags::FUSE_ASYNC_DIO
+            | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP;
         let _ = config.add_capabilities(optional & config.capabilities());
-        // `FileReader` needs a thread that waits for each request, and the requests of a call in order.
-        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         let _ = config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT);
         if !self.filesystem.options.uses_page_cache
             && !config

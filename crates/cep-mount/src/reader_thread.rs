@@ -8,45 +8,91 @@ const MAX_YIELD_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// The kernel's `MAX_RW_COUNT`. It truncates a longer call.
 const MAX_CALL_BYTES: u64 = 0x7fff_f000;
+/// A thread whose CPU time grows by this many clock ticks is not about to wait for its request.
+/// Rounding alone can add one to its user time, and one to its system time.
+const MIN_BUSY_TICK_COUNT: u64 = 3;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum SystemCall {
-    /// `read` or `pread`, with its length.
-    Read(u64),
-    /// A call that [`count_read_calls`] omits. Its consecutive reads would look like one.
-    Uncounted,
+    /// A read of the file from the offset `start`, with its length if it has one buffer.
+    Read { start: u64, length: Option<u64> },
+    /// No read of the file. Its request is asynchronous, or that of `splice`.
+    Other,
 }
 
-/// Returns the call of the thread `thread_id`. Returns `None` for other calls, and if this process
-/// lacks the right to trace that thread.
-pub async fn get_system_call(thread_id: u32) -> Option<SystemCall> {
-    let mut yield_count = 0;
+/// Returns the call of the thread `thread_id`, which has requested bytes of the file `inode`. Returns
+/// `None` for an unknown call on that file, and if this process lacks the right to trace the thread.
+pub async fn get_system_call(thread_id: u32, inode: u64) -> Option<SystemCall> {
+    let (mut yield_count, mut first_tick_count) = (0, None);
     loop {
         let line = fs::read_to_string(format!("/proc/{thread_id}/syscall")).ok()?;
-        // The thread sleeps soon, since it waits for the reply.
         if line.trim_end() != "running" {
-            return parse_system_call(&line);
+            return parse_system_call(&line, |descriptor| {
+                let info = fs::read_to_string(format!("/proc/{thread_id}/fdinfo/{descriptor}"));
+                parse_file_position(&info.ok()?, inode)
+            });
         }
+        // The thread of a synchronous call sleeps as soon as it gets a core.
         if yield_count < MAX_YIELD_COUNT {
             yield_count += 1;
             std::thread::yield_now();
-        } else {
-            tokio::time::sleep(RETRY_INTERVAL).await;
+            continue;
         }
+        let tick_count = count_cpu_ticks(thread_id)?;
+        if tick_count >= *first_tick_count.get_or_insert(tick_count) + MIN_BUSY_TICK_COUNT {
+            return Some(SystemCall::Other);
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
     }
 }
 
-fn parse_system_call(line: &str) -> Option<SystemCall> {
+/// `get_position` returns the position of a descriptor if that is one of the file. The kernel
+/// advances it only at the end of a call.
+fn parse_system_call(line: &str, get_position: impl Fn(u64) -> Option<u64>) -> Option<SystemCall> {
     let mut fields = line.split(' ');
     let number = fields.next()?.parse().ok()?;
-    let length = u64::from_str_radix(fields.nth(2)?.strip_prefix("0x")?, 16).ok()?;
-    match number {
-        libc::SYS_read | libc::SYS_pread64 => Some(SystemCall::Read(length.min(MAX_CALL_BYTES))),
-        libc::SYS_io_submit | libc::SYS_io_uring_enter | libc::SYS_splice => {
-            Some(SystemCall::Uncounted)
-        }
-        _ => None,
-    }
+    let parse = |field: &str| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok();
+    let arguments = Vec::from_iter(fields.map_while(parse));
+    let [descriptor, _, length, offset, ..] = arguments[..] else {
+        return Some(SystemCall::Other);
+    };
+    let Some(position) = get_position(descriptor) else {
+        return Some(SystemCall::Other);
+    };
+    let length = Some(length.min(MAX_CALL_BYTES));
+    let (start, length) = match number {
+        libc::SYS_read => (position, length),
+        libc::SYS_pread64 => (offset, length),
+        libc::SYS_readv => (position, None),
+        libc::SYS_preadv2 if offset == u64::MAX => (position, None),
+        libc::SYS_preadv | libc::SYS_preadv2 => (offset, None),
+        libc::SYS_splice => return Some(SystemCall::Other),
+        _ => return None,
+    };
+    Some(SystemCall::Read { start, length })
+}
+
+/// Returns the position in the `fdinfo` of a descriptor, unless that names another file than `inode`.
+fn parse_file_position(info: &str, inode: u64) -> Option<u64> {
+    let parse_field = |name| {
+        let value = info.lines().find_map(|line| line.strip_prefix(name))?;
+        value.trim().parse::<u64>().ok()
+    };
+    // Linux names the inode since 5.14. An overlay file system may change its high bits.
+    let is_same_file = parse_field("ino:").is_none_or(|actual| actual as u32 == inode as u32);
+    parse_field("pos:").filter(|_| is_same_file)
+}
+
+/// Returns the user and system time of the thread `thread_id`.
+fn count_cpu_ticks(thread_id: u32) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/stat")).ok()?;
+    // They are the fields 14 and 15. The second field is a name in parentheses, which may have any byte.
+    let fields = text.rsplit_once(')')?.1.split_whitespace();
+    (fields
+        .skip(11)
+        .take(2)
+        .map(|field| field.parse::<u64>().ok()))
+    .sum()
 }
 
 /// Returns how many read calls the thread `thread_id` has completed.
@@ -64,24 +110,43 @@ pub fn is_thread_alive(thread_id: u32) -> bool {
 mod tests {
     use super::*;
 
+    fn get_position(descriptor: u64) -> Option<u64> {
+        (descriptor == 3).then_some(7)
+    }
+
     #[test]
-    fn only_calls_with_one_buffer_have_a_length() {
-        for (number, expected) in [
-            (libc::SYS_read, Some(SystemCall::Read(0x20000))),
-            (libc::SYS_pread64, Some(SystemCall::Read(0x20000))),
-            (libc::SYS_readv, None),
-            (libc::SYS_io_submit, Some(SystemCall::Uncounted)),
+    fn a_read_of_the_file_has_a_start_and_with_one_buffer_a_length() {
+        let create_read = |start, length| Some(SystemCall::Read { start, length });
+        for (number, descriptor, offset, expected) in [
+            (libc::SYS_read, 3, 34, create_read(7, Some(0x20000))),
+            (libc::SYS_pread64, 3, 34, create_read(34, Some(0x20000))),
+            (libc::SYS_readv, 3, 34, create_read(7, None)),
+            (libc::SYS_preadv, 3, 34, create_read(34, None)),
+            (libc::SYS_preadv2, 3, u64::MAX, create_read(7, None)),
+            (libc::SYS_readv, 4, 34, Some(SystemCall::Other)),
+            (libc::SYS_splice, 3, 34, Some(SystemCall::Other)),
+            (libc::SYS_close, 3, 34, None),
         ] {
-            let line = format!("{number} 0x3 0x7fe09fd3a000 0x20000 0x22 0x0 0x0 0x7ff8 0x7fad\n");
-            assert_eq!(parse_system_call(&line), expected, "{line}");
+            let line =
+                format!("{number} {descriptor:#x} 0x7fe0 0x20000 {offset:#x} 0x0 0x0 0x7f\n");
+            assert_eq!(parse_system_call(&line, get_position), expected, "{line}");
         }
-        assert_eq!(parse_system_call("-1 0x7ff8 0x7fad\n"), None);
+        let page_fault = parse_system_call("-1 0x7ff8 0x7fad\n", get_position);
+        assert_eq!(page_fault, Some(SystemCall::Other));
     }
 
     #[test]
     fn a_length_is_truncated_to_the_limit_of_the_kernel() {
-        let line = format!("{} 0x3 0x7fe09fd3a000 0x1000000000 0x0\n", libc::SYS_read);
-        let expected = SystemCall::Read((2 << 30) - 4096);
-        assert_eq!(parse_system_call(&line), Some(expected));
+        let line = format!("{} 0x3 0x7fe0 0x1000000000 0x0 0x0\n", libc::SYS_read);
+        let (start, length) = (7, Some((2 << 30) - 4096));
+        let expected = Some(SystemCall::Read { start, length });
+        assert_eq!(parse_system_call(&line, get_position), expected);
+    }
+
+    #[test]
+    fn only_a_descriptor_of_the_file_has_a_position() {
+        let info = "pos:\t4096\nflags:\t0100000\nmnt_id:\t25\nino:\t9\n";
+        assert_eq!(parse_file_position(info, 9), Some(4096));
+        assert_eq!(parse_file_position(info, 10), None);
     }
 }

@@ -1,12 +1,13 @@
 //! Makes a `read` call fail whole, although the kernel splits it into several requests.
 //!
-//! The kernel returns the bytes that precede a failed request, and some programs take a short read
-//! for zeros or for the end of the file. So the first request is answered only when all bytes of the
-//! call are in memory. Where the call's length cannot be known, a later request that fails sends
-//! SIGBUS, as a mapped page does. See `journal/review-mount.md`.
+//! The kernel fails an asynchronous call whole. For any other it returns the bytes that precede a failed
+//! request, and some programs take a short read for zeros or for the end of the file. So the first
+//! request is answered only when all bytes of the call are in memory. Where the call's length cannot be
+//! known, a later request that fails sends SIGBUS, as a mapped page does. See `journal/review-mount.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use cep_vfs::{Error, OpenFile};
@@ -17,7 +18,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::reader_thread::{SystemCall, count_read_calls, get_system_call, is_thread_alive};
 
 /// A request has at most 256 pages, and each unaligned buffer wastes less than two. So one of up to this
-/// length is the last of its call, unless that has more than 64 buffers.
+/// length is the last of its call, unless that has more than 64 buffers. Only a failure after such a
+/// request pays for a look at its thread.
 const MAX_LAST_REQUEST_BYTES: u64 = 128 * 4096;
 /// The length of the reads that collect the bytes of a call.
 const READ_BYTES: u64 = 1 << 20;
@@ -30,9 +32,10 @@ struct Call {
 
 enum Rest {
     Buffered(Buffer),
-    /// The call may have ended. If it has not, its thread has completed `call_count` calls.
+    /// The call may have ended. If it has not, its thread has completed `call_count` calls. Those are
+    /// counted only if the call cannot be seen.
     Unknown {
-        call_count: u64,
+        call_count: Option<u64>,
     },
 }
 
@@ -69,16 +72,23 @@ impl Buffer {
 /// An open file, and the unfinished call of each thread that reads it.
 pub struct FileReader {
     pub file: OpenFile,
+    inode: u64,
     calls: Mutex<FxHashMap<u32, Call>>,
+    /// Whether a thread has not waited for its request. Finding that out takes up to 30 ms.
+    has_asynchronous_reader: AtomicBool,
 }
 
 impl FileReader {
-    pub fn new(file: OpenFile) -> Self {
-        let calls = Mutex::default();
-        Self { file, calls }
+    pub fn new(file: OpenFile, inode: u64) -> Self {
+        Self {
+            file,
+            inode,
+            calls: Mutex::default(),
+            has_asynchronous_reader: AtomicBool::new(false),
+        }
     }
 
-    /// Answers the request for `range` from a call in which the thread `thread_id` waits.
+    /// Answers the request for `range` from a call of the thread `thread_id`.
     pub async fn read_for_call(
         &self,
         thread_id: u32,
@@ -86,36 +96,60 @@ impl FileReader {
     ) -> Result<Vec<Bytes>, Error> {
         let call = self.calls.lock().remove(&thread_id);
         let rest = call.and_then(|call| (call.offset == range.start).then_some(call.rest));
-        let previous_call_count = match rest {
+        let previous = match rest {
             Some(Rest::Buffered(buffer)) if range.end <= buffer.end => {
                 return Ok(self.read_buffered(thread_id, range, buffer));
             }
             Some(Rest::Unknown { call_count }) => Some(call_count),
             _ => None,
         };
-        let request_bytes = range.end - range.start;
-        let may_continue = request_bytes > MAX_LAST_REQUEST_BYTES && range.end < self.file.length();
-        let system_call = match may_continue {
-            true => get_system_call(thread_id).await,
-            false => None,
-        };
-        if let Some(SystemCall::Read(call_bytes)) = system_call {
-            let end = range.start.saturating_add(call_bytes).max(range.end);
-            let buffer = Buffer::read(&self.file, range.start..end).await?;
-            return Ok(self.read_buffered(thread_id, range, buffer));
+        let (is_at_end, mut call_count) = (range.end >= self.file.length(), None);
+        if range.end - range.start > MAX_LAST_REQUEST_BYTES
+            && !is_at_end
+            && !self.has_asynchronous_reader.load(Ordering::Relaxed)
+        {
+            match get_system_call(thread_id, self.inode).await {
+                Some(SystemCall::Read {
+                    start,
+                    length: Some(length),
+                }) if start == range.start => {
+                    let end = start.saturating_add(length).max(range.end);
+                    let buffer = Buffer::read(&self.file, start..end).await?;
+                    return Ok(self.read_buffered(thread_id, range, buffer));
+                }
+                Some(SystemCall::Read { .. }) => {}
+                Some(SystemCall::Other) => {
+                    self.has_asynchronous_reader.store(true, Ordering::Relaxed);
+                }
+                None => call_count = count_read_calls(thread_id),
+            }
         }
         let result = self.file.read(range.clone()).await;
-        if result.is_err() {
-            if previous_call_count.is_some() && previous_call_count == count_read_calls(thread_id) {
-                send_bus_error(thread_id, range.start);
-            }
-        } else if may_continue
-            && system_call.is_none()
-            && let Some(call_count) = count_read_calls(thread_id)
-        {
+        if result.is_ok() && !is_at_end {
             self.expect_request(thread_id, range.end, Rest::Unknown { call_count });
+        } else if let (Err(_), Some(call_count)) = (&result, previous)
+            && self
+                .has_earlier_bytes(thread_id, range.start, call_count)
+                .await
+        {
+            send_bus_error(thread_id, range.start);
         }
         result
+    }
+
+    /// Returns whether the present call of `thread_id` has read the bytes before `offset`. The thread
+    /// had completed `call_count` calls when it did that.
+    async fn has_earlier_bytes(
+        &self,
+        thread_id: u32,
+        offset: u64,
+        call_count: Option<u64>,
+    ) -> bool {
+        match get_system_call(thread_id, self.inode).await {
+            Some(SystemCall::Read { start, .. }) => start < offset,
+            Some(SystemCall::Other) => false,
+            None => call_count.is_some() && call_count == count_read_calls(thread_id),
+        }
     }
 
     fn read_buffered(&self, thread_id: u32, range: Range<u64>, mut buffer: Buffer) -> Vec<Bytes> {
