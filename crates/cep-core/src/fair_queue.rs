@@ -136,7 +136,7 @@ impl<K: Ord, V> FairQueue<K, V> {
     }
 
     /// Records that an entry of `share` has used `cost` of the resource, in any constant unit.
-    pub fn charge(&mut self, share: Share, cost: u64) {
+    pub fn record_cost(&mut self, share: Share, cost: u64) {
         let cost = cost.saturating_mul(share.owner.get_cost_factor());
         if let Some(jobs) = self.0.charge_flow(share.owner, cost, share.owner.weight)
             && let Some(parts) = jobs.charge_flow(share.job, cost, DEFAULT_WEIGHT)
@@ -194,7 +194,7 @@ mod tests {
         while costs.iter().sum::<u64>() < total_cost {
             let (share, &index, ()) = queue.get_first().unwrap();
             queue.remove(share, &index).unwrap();
-            queue.charge(share, flows[index].1);
+            queue.record_cost(share, flows[index].1);
             costs[index] += flows[index].1;
             queue.insert(share, index, ());
         }
@@ -247,7 +247,7 @@ mod tests {
         for _ in 0..10_000 {
             let (share, &client, ()) = queue.get_first().unwrap();
             queue.remove(share, &client).unwrap();
-            queue.charge(share, 100);
+            queue.record_cost(share, 100);
             // Client 0 keeps its job, and each entry of the others has a new one.
             old_count += usize::from(client == 0);
             let next_share = shares.next().filter(|_| client != 0).unwrap_or(share);
@@ -263,7 +263,7 @@ mod tests {
             let share = create_share("a", 1, &index.to_string());
             queue.insert(share, 0, ());
             queue.remove(share, &0).unwrap();
-            queue.charge(share, 1);
+            queue.record_cost(share, 1);
         }
         assert!(queue.is_empty());
         let job_counts = (queue.0.flows.values()).map(|owner| owner.content.flows.len());

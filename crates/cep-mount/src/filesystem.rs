@@ -238,7 +238,7 @@ impl Adapter {
 
     /// Passes the result of `operation` to `reply`: on this thread if it is ready at once, as for
     /// cached bytes, and otherwise in a task.
-    fn execute<T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
+    fn run_operation<T: Send + 'static, F: Future<Output = Result<T, Errno>> + Send + 'static>(
         &self,
         request: &Request,
         operation: impl FnOnce(Arc<Filesystem>) -> F,
@@ -287,7 +287,7 @@ impl fuser::Filesystem for Adapter {
         let name = name.to_str().map(str::to_owned);
         let find =
             |filesystem: Arc<Filesystem>| async move { filesystem.find_child(parent, name).await };
-        self.execute(request, find, move |filesystem, result| match result {
+        self.run_operation(request, find, move |filesystem, result| match result {
             Ok(inode) => {
                 let attributes = inode.get_attributes();
                 filesystem.inodes.record_lookup(inode);
@@ -309,7 +309,7 @@ impl fuser::Filesystem for Adapter {
     fn getattr(&self, request: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let get =
             |filesystem: Arc<Filesystem>| async move { filesystem.get_attributes(number).await };
-        self.execute(request, get, |_, result| match result {
+        self.run_operation(request, get, |_, result| match result {
             Ok(attributes) => reply.attr(&CHECK_INTERVAL, &attributes),
             Err(error) => reply.error(error),
         });
@@ -322,7 +322,7 @@ impl fuser::Filesystem for Adapter {
             !self.filesystem.options.uses_page_cache,
         );
         let open = |filesystem: Arc<Filesystem>| async move { filesystem.open_file(number).await };
-        self.execute(request, open, move |_, result| match result {
+        self.run_operation(request, open, move |_, result| match result {
             Ok(handle) => reply.opened(handle, flags),
             Err(error) => reply.error(error),
         });
@@ -355,7 +355,7 @@ impl fuser::Filesystem for Adapter {
             };
             result.map_err(|_| Errno::EIO)
         };
-        self.execute(request, read, |_, result| match result {
+        self.run_operation(request, read, |_, result| match result {
             Ok(parts) => {
                 reply.data_vectored(&Vec::from_iter(parts.iter().map(|part| IoSlice::new(part))))
             }
@@ -396,7 +396,7 @@ impl fuser::Filesystem for Adapter {
                 .list_children(number, handle, position, max_count)
                 .await
         };
-        self.execute(request, list, move |filesystem, result| match result {
+        self.run_operation(request, list, move |filesystem, result| match result {
             Ok(children) => {
                 filesystem.fill_listing(number, offset, children, &mut reply);
                 reply.ok();

@@ -27,10 +27,10 @@ const READ_BYTES: u64 = 1 << 20;
 /// A call whose next request is expected at `offset`.
 struct Call {
     offset: u64,
-    rest: Rest,
+    rest: Remainder,
 }
 
-enum Rest {
+enum Remainder {
     Buffered(Buffer),
     /// The call may have ended. If it has not, its thread has completed `call_count` calls. Those are
     /// counted only if the call cannot be seen.
@@ -97,10 +97,10 @@ impl FileReader {
         let call = self.calls.lock().remove(&thread_id);
         let rest = call.and_then(|call| (call.offset == range.start).then_some(call.rest));
         let previous = match rest {
-            Some(Rest::Buffered(buffer)) if range.end <= buffer.end => {
+            Some(Remainder::Buffered(buffer)) if range.end <= buffer.end => {
                 return Ok(self.read_buffered(thread_id, range, buffer));
             }
-            Some(Rest::Unknown { call_count }) => Some(call_count),
+            Some(Remainder::Unknown { call_count }) => Some(call_count),
             _ => None,
         };
         let (is_at_end, mut call_count) = (range.end >= self.file.length(), None);
@@ -126,7 +126,7 @@ impl FileReader {
         }
         let result = self.file.read(range.clone()).await;
         if result.is_ok() && !is_at_end {
-            self.expect_request(thread_id, range.end, Rest::Unknown { call_count });
+            self.expect_request(thread_id, range.end, Remainder::Unknown { call_count });
         } else if let (Err(_), Some(call_count)) = (&result, previous)
             && self
                 .has_earlier_bytes(thread_id, range.start, call_count)
@@ -155,12 +155,12 @@ impl FileReader {
     fn read_buffered(&self, thread_id: u32, range: Range<u64>, mut buffer: Buffer) -> Vec<Bytes> {
         let parts = buffer.take_prefix((range.end - range.start) as usize);
         if !buffer.parts.is_empty() {
-            self.expect_request(thread_id, range.end, Rest::Buffered(buffer));
+            self.expect_request(thread_id, range.end, Remainder::Buffered(buffer));
         }
         parts
     }
 
-    fn expect_request(&self, thread_id: u32, offset: u64, rest: Rest) {
+    fn expect_request(&self, thread_id: u32, offset: u64, rest: Remainder) {
         self.calls.lock().insert(thread_id, Call { offset, rest });
     }
 

@@ -28,7 +28,7 @@ impl Version {
     }
 
     /// Replaces the manifest by one that continues it. A new placement must follow.
-    pub fn grow(&mut self, manifest: Arc<Manifest>) {
+    pub fn extend_manifest(&mut self, manifest: Arc<Manifest>) {
         self.layout = Layout::new(manifest);
         self.storage.add_regions(&self.layout);
     }

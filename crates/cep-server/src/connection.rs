@@ -60,7 +60,7 @@ enum ServeError {
 /// A request to verify the source's own copy of a block. It is the last of its connection.
 struct Check {
     version: VersionId,
-    pub(crate) source: Option<PeerId>,
+    source: Option<PeerId>,
     block: BlockRequest,
 }
 

@@ -426,7 +426,7 @@ impl Drop for Admission<'_> {
         let old_first = state.tickets.get_first_key();
         if let Some(share) = self.key.share {
             let cost = self.sent_bytes.max(MIN_RESPONSE_BYTES);
-            state.tickets.transfers.charge(share, cost);
+            state.tickets.transfers.record_cost(share, cost);
         }
         // A measurement during the write has counted these bytes, which may have left since.
         if state.closed_until > now || state.tickets.get_first_key() != old_first {

@@ -231,11 +231,11 @@ async fn finish_handshake<S: Into<TlsStream<ReadAhead>>>(
 }
 
 impl Service {
-    pub(crate) fn check_client_role(self, role: Role) -> Result<(), Error> {
+    fn check_client_role(self, role: Role) -> Result<(), Error> {
         self.check_role(role, self == Service::Raft)
     }
 
-    pub(crate) fn check_server_role(self, role: Role) -> Result<(), Error> {
+    fn check_server_role(self, role: Role) -> Result<(), Error> {
         self.check_role(role, self != Service::Data)
     }
 

@@ -85,7 +85,7 @@ impl AccessPattern {
         };
         self.0.insert(0, run);
         match series {
-            Some(series) => Some(series.predict(range.start)),
+            Some(series) => Some(series.predict_runs(range.start)),
             None => {
                 (range.start == 0 && range.end >= MIN_FIRST_READ_BYTES).then(|| predict_run(range))
             }
@@ -145,7 +145,7 @@ impl Series {
     }
 
     /// Predicts the run at `start`, and up to as many further runs as have been read.
-    fn predict(&self, start: u64) -> Prediction {
+    fn predict_runs(&self, start: u64) -> Prediction {
         let (distance, alignment) = (
             u128::from(start - self.first_start),
             self.jitter_bytes.max(1),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use cep_core::catalog::SealedContent;
-use cep_core::leader::{Attachment, Leader, SessionId};
+use cep_core::leader::{Leader, RequestedSession, SessionId};
 use cep_core::state::ClusterState;
 use cep_core::status::{CopyCache, OriginTable, OverviewDraft};
 use cep_layout::{
@@ -89,7 +89,7 @@ impl Log {
         Ok(version)
     }
 
-    fn register_holder(&mut self, holder: u32) -> Result<Attachment> {
+    fn register_holder(&mut self, holder: u32) -> Result<RequestedSession> {
         let registration = HolderRegistration {
             node: NodeId(holder.into()),
             name: format!("holder-{holder}"),
@@ -101,14 +101,14 @@ impl Log {
             registration: registration.clone(),
         })?;
         let registration = Registration::Holder(registration);
-        Ok(Attachment::from_incarnation(
+        Ok(RequestedSession::from_incarnation(
             peer,
             registration,
             Default::default(),
         )?)
     }
 
-    fn register_worker(&mut self, version: VersionId) -> Result<Attachment> {
+    fn register_worker(&mut self, version: VersionId) -> Result<RequestedSession> {
         let registration = WorkerRegistration {
             request: RequestId(1),
             version,
@@ -125,7 +125,7 @@ impl Log {
         };
         let peer = self.register(Command::Request { time: 0, command })?;
         let registration = Registration::Worker(registration);
-        Ok(Attachment::from_incarnation(
+        Ok(RequestedSession::from_incarnation(
             peer,
             registration,
             Default::default(),

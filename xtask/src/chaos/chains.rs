@@ -27,13 +27,13 @@ const VERSION_COUNT: usize = 5;
 
 /// A version that is not removed.
 struct Member {
-    pub(super) version: Arc<Version>,
+    version: Arc<Version>,
     /// For each file, the index of its publication.
     publications: Vec<usize>,
 }
 
 struct Chain<'a> {
-    pub(super) cluster: &'a Cluster<'a>,
+    cluster: &'a Cluster<'a>,
     seed: u64,
     members: Vec<Member>,
     /// The files that each version has published, and their holder.

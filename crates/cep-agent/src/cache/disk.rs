@@ -1,4 +1,4 @@
-//! Keeps the blocks that memory has evicted in files, which are dropped in the order of their creation.
+//! The files for the blocks that memory has evicted. They are dropped in the order of their creation.
 //!
 //! The files have no names. No other user or network namespace can open them, and they end with the
 //! process however that ends. A block is verified whenever it is loaded, so any failure is only a miss.

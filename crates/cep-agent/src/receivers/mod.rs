@@ -31,8 +31,8 @@ pub(crate) use upstream::Upstream;
 const MIN_REPLACEMENT_DELAY: Duration = Duration::from_millis(20);
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// Beyond this many groups of similar tasks that are younger than the duration, a task joins one of them.
-const MAX_YOUNG_GROUP_COUNT: usize = 2;
-const YOUNG_GROUP_DURATION: Duration = Duration::from_secs(10);
+const MAX_RECENT_GROUP_COUNT: usize = 2;
+const RECENT_GROUP_DURATION: Duration = Duration::from_secs(10);
 /// The limit of the groups that only relay. The leader has a session for each.
 const MAX_IDLE_GROUP_COUNT: usize = 32;
 
@@ -69,7 +69,7 @@ struct Cluster {
 struct Plan {
     clusters: Vec<Cluster>,
     replaced: Vec<Arc<Group>>,
-    /// The tasks whose group is too young to be replaced.
+    /// The tasks whose group is too recent to be replaced.
     waiting: Vec<Arc<Subscription>>,
 }
 
@@ -173,7 +173,7 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
             .filter(|task| !task.is_monitor());
         Some((group, tasks.min_by_key(|task| task.started_at)?))
     }));
-    let mut loose = Vec::new();
+    let mut ungrouped = Vec::new();
     for task in tasks.into_iter().filter(|task| task.is_active()) {
         let footprint = get_footprint(&task);
         let can_join =
@@ -194,19 +194,19 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
             .iter()
             .filter(|(group, _)| group.footprint.overlaps(&footprint));
         let mut replaced = Vec::from_iter(overlapping.map(|(group, _)| *group));
-        let young = running.iter().filter(|(_, oldest)| {
-            now < oldest.started_at + YOUNG_GROUP_DURATION && are_similar(oldest, &task)
+        let recent = running.iter().filter(|(_, oldest)| {
+            now < oldest.started_at + RECENT_GROUP_DURATION && are_similar(oldest, &task)
         });
-        if replaced.is_empty() && young.clone().count() >= MAX_YOUNG_GROUP_COUNT {
+        if replaced.is_empty() && recent.clone().count() >= MAX_RECENT_GROUP_COUNT {
             replaced.extend(
-                young
+                recent
                     .map(|(group, _)| *group)
                     .min_by_key(|group| group.get_replaceable_at()),
             );
         }
         if replaced.iter().all(is_due) {
             plan.replaced.extend(replaced.into_iter().cloned());
-            loose.push(Cluster::new(task, Duration::ZERO));
+            ungrouped.push(Cluster::new(task, Duration::ZERO));
         } else {
             plan.waiting.push(task);
         }
@@ -218,15 +218,15 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
             let clusters = if task.is_monitor() {
                 &mut plan.clusters
             } else {
-                &mut loose
+                &mut ungrouped
             };
             clusters.push(Cluster::new(task, group.replacement_delay));
         }
     }
-    loose.sort_by_key(|cluster| cluster.footprint.cells.bounds().map(|cells| cells.start));
+    ungrouped.sort_by_key(|cluster| cluster.footprint.cells.bounds().map(|cells| cells.start));
     let mut merged = Vec::new();
-    while let Some(first) = loose.first().map(|cluster| cluster.tasks[0].clone()) {
-        let similar = loose.extract_if(.., |cluster| are_similar(&cluster.tasks[0], &first));
+    while let Some(first) = ungrouped.first().map(|cluster| cluster.tasks[0].clone()) {
+        let similar = ungrouped.extract_if(.., |cluster| are_similar(&cluster.tasks[0], &first));
         for cluster in unite_clusters(similar.collect()) {
             merge_overlapping(&mut merged, cluster);
         }

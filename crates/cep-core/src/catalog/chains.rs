@@ -1,4 +1,4 @@
-//! The replicated state of versions that share segments. See `journal/shared-segments.md`.
+//! The operations on versions that share segments. See `journal/shared-segments.md`.
 //!
 //! A snapshot has only the difference of each child from its parent. The tables that answer readers, and
 //! the segments that no version uses, are derived from those.

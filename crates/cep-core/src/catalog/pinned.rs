@@ -1,4 +1,4 @@
-//! The replicated state of drains and pinned copies.
+//! The operations of drains and pinned copies on the catalog.
 //!
 //! A draining node has no part of an open version, and accepts no new data. It still records the
 //! copies that it stores, which no other drain counts, so that its own drain includes them.

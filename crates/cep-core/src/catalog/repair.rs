@@ -1,4 +1,4 @@
-//! The replicated state of automatic repair: the settings of datasets, and the copies that it may delete.
+//! The operations of automatic repair on the catalog.
 
 use std::sync::Arc;
 

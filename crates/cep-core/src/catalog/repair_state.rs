@@ -1,4 +1,4 @@
-//! The replicated state of automatic repair.
+//! The replicated state of automatic repair: the settings of datasets, and the copies that it may delete.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

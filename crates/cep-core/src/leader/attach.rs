@@ -21,7 +21,7 @@ const STAGE_PEER_BIT: u64 = 1 << 63;
 
 /// The session that a peer asks for.
 #[derive(Clone, Debug)]
-pub enum Attachment {
+pub enum RequestedSession {
     Worker(WorkerAttachment),
     /// An incarnation in the node table.
     Holder {
@@ -45,7 +45,7 @@ pub struct WorkerAttachment {
     weight: Weight,
 }
 
-impl Attachment {
+impl RequestedSession {
     pub fn get_kind(&self) -> PeerKind {
         match self {
             Self::Holder { .. } => PeerKind::Holder,
@@ -100,14 +100,14 @@ impl Leader {
         state: &ClusterState,
         session_id: SessionId,
         caller: &str,
-        attachment: Attachment,
+        attachment: RequestedSession,
     ) -> Result<Reply, CallError> {
         self.synchronize(now, state);
         match attachment {
-            Attachment::Worker(worker) => {
+            RequestedSession::Worker(worker) => {
                 self.attach_worker(now, state, session_id, caller, worker)
             }
-            Attachment::Holder {
+            RequestedSession::Holder {
                 node,
                 peer,
                 location,
@@ -134,8 +134,10 @@ impl Leader {
                 self.caches.add_node(node, address, site);
                 Ok(Reply::Acknowledged { peer })
             }
-            Attachment::Stage(stage) => self.attach_stage(now, state, session_id, caller, stage),
-            Attachment::Agent(agent, location, weight) => {
+            RequestedSession::Stage(stage) => {
+                self.attach_stage(now, state, session_id, caller, stage)
+            }
+            RequestedSession::Agent(agent, location, weight) => {
                 self.attach_agent(now, state, session_id, (caller, weight), agent, location)
             }
         }

@@ -14,7 +14,7 @@ use cep_messages::holdings_table::HoldingsTable;
 use cep_messages::session::{HolderReport, Report};
 use rustc_hash::FxHashMap;
 
-use super::cache::MergedCacheReports;
+use super::cache_reports::MergedCacheReports;
 use super::{MAX_BATCH_EVENTS, SessionId};
 
 /// The most assignment results in a merged report. A receiver has far fewer assignments.

@@ -8,6 +8,7 @@
 mod abandonment;
 mod attach;
 mod cache;
+mod cache_reports;
 mod inbox;
 mod lost_cells;
 mod observation;
@@ -36,7 +37,7 @@ use rustc_hash::FxHashMap;
 
 pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
-pub use attach::Attachment;
+pub use attach::RequestedSession;
 pub use cep_planner::Settings as PlannerSettings;
 pub use inbox::{Inbox, Input, PeerKind};
 pub use observation::{HolderObservation, Observation};

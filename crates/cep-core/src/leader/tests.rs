@@ -17,9 +17,9 @@ const STEP: Duration = Duration::from_millis(100);
 const WORKER: SessionId = SessionId(7);
 
 /// Returns the attachment of request 7 with the selection `extent`.
-fn create_worker_attachment(peer: PeerId, extent: Extent) -> Attachment {
+fn create_worker_attachment(peer: PeerId, extent: Extent) -> RequestedSession {
     let registration = Registration::Worker(create_worker_registration(7, extent));
-    Attachment::from_incarnation(peer, registration, Location::default()).unwrap()
+    RequestedSession::from_incarnation(peer, registration, Location::default()).unwrap()
 }
 
 /// A leader with holders 1 and 2 and request 7, each with the session ID of its number.
@@ -61,7 +61,7 @@ impl Scenario {
     ) -> Result<Reply, CallError> {
         let location = Location::default();
         let attachment = match subject {
-            Subject::Node(node) => Attachment::Holder {
+            Subject::Node(node) => RequestedSession::Holder {
                 node,
                 peer,
                 location,

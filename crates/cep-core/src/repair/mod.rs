@@ -4,7 +4,7 @@
 //! have, and deleted after they have hashed it, both by the rules of [`crate::replication`].
 
 mod dead_times;
-mod survey;
+mod scan;
 
 pub use dead_times::DeadTimes;
-pub use survey::{Deficit, Findings, NodeState, Survey};
+pub use scan::{DeficientSegments, Findings, NodeState, VersionScan};

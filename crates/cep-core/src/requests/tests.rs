@@ -9,7 +9,7 @@ use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_messages::session::{HolderReport, Notice, Registration, Report};
 
 use super::*;
-use crate::leader::{Attachment, Leader, Output, SessionId};
+use crate::leader::{Leader, Output, RequestedSession, SessionId};
 use crate::state::ClusterState;
 use crate::state_fixture::{
     OWNER, StateFixture, VERSION, WHOLE_FILE, create_holdings, create_worker_registration,
@@ -197,7 +197,7 @@ fn cancellation_outlives_its_record() {
     assert_eq!(fixture.get_request_state(7), None);
 
     let registration = Registration::Worker(create_worker_registration(7, Extent::from(0..1)));
-    let attachment = Attachment::from_incarnation(peer, registration, Location::default());
+    let attachment = RequestedSession::from_incarnation(peer, registration, Location::default());
     let (now, state) = (Duration::ZERO, &fixture.state);
     let reply =
         Leader::new(now, 1).handle_attach(now, state, SessionId(1), OWNER, attachment.unwrap());
@@ -299,8 +299,9 @@ fn nothing_keeps_the_selection_of_a_disconnected_worker() {
     registration.address = Some(([127, 0, 0, 1], 7).into());
     let selection = Arc::downgrade(&registration.selection);
     let worker = Registration::Worker(registration);
-    let worker = Attachment::from_incarnation(worker_peer, worker, Location::default()).unwrap();
-    let holder = Attachment::Holder {
+    let worker =
+        RequestedSession::from_incarnation(worker_peer, worker, Location::default()).unwrap();
+    let holder = RequestedSession::Holder {
         node: NodeId(1),
         peer: fixture.register_node(1, 1),
         location: Location::default(),

@@ -210,7 +210,7 @@ impl Coverage {
     }
 
     /// Makes `positions` missing again.
-    pub fn restore(&mut self, positions: Range<u64>) {
+    pub fn mark_missing(&mut self, positions: Range<u64>) {
         self.missing.insert(positions);
     }
 

@@ -51,7 +51,9 @@ impl Worker {
         state.dormant.extend(dormant);
         unneeded.iter().for_each(|range| coverage.resolve(range));
         if !restored.is_empty() {
-            restored.iter().for_each(|range| coverage.restore(range));
+            restored
+                .iter()
+                .for_each(|range| coverage.mark_missing(range));
             self.reporter.request_snapshot();
         }
         (state.ordered_bytes, self.download_limit) = (demand.ordered_bytes, demand.download_limit);

@@ -51,7 +51,7 @@ use leader_view::LeaderView;
 pub use positions::{PositionSet, Positions, SegmentPositions, clip as clip_positions};
 pub use relay::{MAX_DEFERRAL, RelayState, UNASSIGNED_GRACE};
 pub use reporter::{MAX_SNAPSHOT_INTERVAL, MIN_SNAPSHOT_INTERVAL, get_snapshot_delay};
-pub use reporter::{ReportKind, Reporter};
+pub use reporter::{ReportKind, ReportSchedule};
 pub use sources::MIN_STALL_TIMEOUT;
 use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
@@ -177,7 +177,7 @@ pub struct Worker {
     watch: AvailabilityWatch,
     leader: LeaderView,
     report: UnavailabilityReport,
-    reporter: Reporter,
+    reporter: ReportSchedule,
     download_reporter: DownloadReporter,
     upload_load: UploadLoad,
     /// Whether a leader has acknowledged the request, in this run or an earlier one.
@@ -239,7 +239,7 @@ impl Worker {
             may_pull: false,
             leader: LeaderView::new(now),
             report: UnavailabilityReport::default(),
-            reporter: Reporter::new(now),
+            reporter: ReportSchedule::new(now),
             download_reporter: DownloadReporter::new(now),
             upload_load: UploadLoad::default(),
             is_acknowledged: false,

@@ -24,7 +24,7 @@ pub enum ReportKind {
 }
 
 /// The schedule of one receiver's reports.
-pub struct Reporter {
+pub struct ReportSchedule {
     /// Whether a leader has acknowledged the current session.
     is_attached: bool,
     needs_snapshot: bool,
@@ -39,7 +39,7 @@ pub struct Reporter {
     pub reported_sent_bytes: u64,
 }
 
-impl Reporter {
+impl ReportSchedule {
     pub fn new(now: Duration) -> Self {
         Self {
             is_attached: false,

@@ -1,4 +1,4 @@
-//! Explains why a request receives nothing. It needs no traffic.
+//! The reasons why a request receives nothing.
 
 use std::time::Duration;
 

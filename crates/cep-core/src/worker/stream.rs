@@ -158,8 +158,8 @@ impl Worker {
 /// A selected byte, in the order of the packed output.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SelectedByte {
-    pub(super) file: FileId,
-    pub(super) offset: u64,
+    file: FileId,
+    offset: u64,
     position: u64,
 }
 

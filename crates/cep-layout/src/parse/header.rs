@@ -21,7 +21,7 @@ pub(super) fn is_header(row: &[&str]) -> bool {
 /// The positions of the columns that a header names.
 pub(super) struct Header {
     names: Vec<String>,
-    pub(super) file: Option<usize>,
+    file: Option<usize>,
     /// The offset and the length, then each stride and its count.
     pairs: Vec<[usize; 2]>,
     /// Columns of notes. A leading column without a name holds row numbers or labels, and is not listed.

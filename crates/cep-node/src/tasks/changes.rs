@@ -60,19 +60,19 @@ impl ChangeTracker {
         let mut state = self.state.lock();
         let leader = Some(changes.cursor.log.leader_nonce);
         let calls = state.unconfirmed.drain(..poll.finished_call_count);
-        let doubtful = calls.filter(|call| call.1 != leader).map(|call| call.0);
-        let doubtful = BTreeSet::from_iter(doubtful);
+        let unconfirmed = calls.filter(|call| call.1 != leader).map(|call| call.0);
+        let unconfirmed = BTreeSet::from_iter(unconfirmed);
         state.cursor = Some(changes.cursor);
         let Some(changed) = changes.versions else {
             state.is_all_requested = true;
             self.has_request.notify_one();
             return Scope::All;
         };
-        if !changed.is_empty() || !doubtful.is_empty() {
-            state.requested.extend(changed.union(&doubtful));
+        if !changed.is_empty() || !unconfirmed.is_empty() {
+            state.requested.extend(changed.union(&unconfirmed));
             self.has_request.notify_one();
         }
-        Scope::Versions(doubtful)
+        Scope::Versions(unconfirmed)
     }
 
     /// Runs `call`, which acts on what the catalog says about `versions`, or changes that.
@@ -170,8 +170,8 @@ mod tests {
         run_call(&tracker, 4);
         let poll = tracker.start_poll();
         run_call(&tracker, 5);
-        let doubtful = tracker.finish_poll(poll, create_changes(1, Some(&[])));
-        assert_eq!(doubtful, create_scope(&[]));
+        let unconfirmed = tracker.finish_poll(poll, create_changes(1, Some(&[])));
+        assert_eq!(unconfirmed, create_scope(&[]));
 
         assert_eq!(run_poll(&tracker, 2, Some(&[])), create_scope(&[5]));
         let requested = tracker.take_requested().now_or_never();

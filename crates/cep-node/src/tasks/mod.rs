@@ -159,11 +159,11 @@ impl TaskRunner {
                 self.running.lock().entry(id).or_default();
                 enqueue(id, task);
             }
-            let doubtful = match self.changes.finish_poll(poll, changes) {
+            let unconfirmed = match self.changes.finish_poll(poll, changes) {
                 Scope::All => self.store.list_held_versions(),
                 Scope::Versions(versions) => Vec::from_iter(versions),
             };
-            for version in doubtful {
+            for version in unconfirmed {
                 self.records.request_record(version);
             }
         }

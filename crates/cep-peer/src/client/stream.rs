@@ -176,7 +176,7 @@ impl Client {
 
 struct Consumer {
     reader: StreamReader,
-    pub(super) summary: oneshot::Receiver<Summary>,
+    summary: oneshot::Receiver<Summary>,
     poll_checks: mpsc::Receiver<()>,
     /// Stops the transfer when dropped.
     _guard: oneshot::Sender<()>,

@@ -130,7 +130,8 @@ fn execute_request(driver: Arc<Driver>, action: MonitorAction) -> BoxFuture<'sta
             version,
             requested_at,
         } => {
-            let mut exchange = ask_holder(&driver, node, address, Request::ListAbsences(version));
+            let mut exchange =
+                send_monitor_request(&driver, node, address, Request::ListAbsences(version));
             let wait = async move {
                 if let Some(Event::Absences(list)) = exchange.wait_for_answer().await {
                     driver.update(|state, now| {
@@ -141,7 +142,8 @@ fn execute_request(driver: Arc<Driver>, action: MonitorAction) -> BoxFuture<'sta
             wait.boxed()
         }
         MonitorAction::Test(test) => {
-            let exchange = ask_holder(&driver, test.node, test.address, create_test_request(&test));
+            let exchange =
+                send_monitor_request(&driver, test.node, test.address, create_test_request(&test));
             verify_test(driver, test, exchange).boxed()
         }
         MonitorAction::QueryLiveness(_) => unreachable!("a query goes to no holder"),
@@ -179,7 +181,7 @@ pub(super) async fn ping_holder(driver: &Arc<Driver>, node: NodeId, address: Soc
 }
 
 /// The pool tells the monitor of the replies and errors that `request` gets.
-fn ask_holder(
+fn send_monitor_request(
     driver: &Arc<Driver>,
     node: NodeId,
     address: SocketAddr,

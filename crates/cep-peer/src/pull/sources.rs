@@ -80,7 +80,7 @@ impl Receiver {
 struct SourceHandler {
     receiver: Arc<Receiver>,
     source: Source,
-    pub(super) responses: TaskTracker,
+    responses: TaskTracker,
 }
 
 impl Handler for SourceHandler {

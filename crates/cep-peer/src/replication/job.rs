@@ -65,7 +65,7 @@ pub(super) struct Job<'a> {
     command: String,
     run: RunId,
     progress: &'a Mutex<Progress>,
-    pub(super) nodes: Mutex<Arc<NodeEntries>>,
+    nodes: Mutex<Arc<NodeEntries>>,
     usage: Mutex<BTreeMap<NodeId, NodeUsage>>,
 }
 

@@ -1,4 +1,4 @@
-//! The task of a transfer: makes received bytes durable, reports events, and finishes the output.
+//! The task of a transfer: registers it, makes received bytes durable, and detects its end.
 
 mod finish;
 mod reports;

@@ -1,4 +1,4 @@
-//! Turns a request in the user's terms into a selection and the records that it touches.
+//! A request in the user's terms, and the destination of its bytes.
 
 use std::path::PathBuf;
 

@@ -73,7 +73,7 @@ struct Throttle {
 }
 
 impl Throttle {
-    fn prolong(&mut self, until: f64) {
+    fn extend_deadline(&mut self, until: f64) {
         self.expires_at = self.expires_at.max(until);
     }
 }
@@ -127,7 +127,7 @@ impl Gate {
         (self.node, self.holder_count) = (node, self.holder_count + 1);
         // Nobody waits for it until its holdings have passed the queue too.
         if let Some(throttle) = &mut self.throttle {
-            throttle.prolong(now + PERIOD_S);
+            throttle.extend_deadline(now + PERIOD_S);
         }
     }
 
@@ -316,7 +316,7 @@ impl Gate {
     pub fn skip_pause(&mut self, now: f64, pause_s: f64) {
         self.answered_at = now.min(self.answered_at + pause_s);
         if let Some(throttle) = &mut self.throttle {
-            throttle.prolong((throttle.expires_at + pause_s).min(now + LATE_WINDOW_S));
+            throttle.extend_deadline((throttle.expires_at + pause_s).min(now + LATE_WINDOW_S));
         }
     }
 
@@ -372,9 +372,9 @@ impl Gate {
         };
         let waiter_count = throttle.queue.get_mut().len();
         if waiter_count > 0 || self.holder_count == 0 && !self.slots.is_empty() {
-            throttle.prolong(now + LATE_WINDOW_S);
+            throttle.extend_deadline(now + LATE_WINDOW_S);
         } else if now < throttle.reduced_at + MAX_IDLE_THROTTLE_S {
-            throttle.prolong(late_at + LATE_WINDOW_S);
+            throttle.extend_deadline(late_at + LATE_WINDOW_S);
         }
         if now >= throttle.expires_at
             || justified_count > self.slots.len() + waiter_count + self.initial_slot_count

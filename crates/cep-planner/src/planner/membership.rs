@@ -25,7 +25,7 @@ impl Planner {
     ) {
         if let Some(version) = self.state.versions.get_mut(&id) {
             if manifest.segment_count() > version.layout.manifest.segment_count() {
-                version.grow(manifest);
+                version.extend_manifest(manifest);
                 self.state.index.add_version(id, &version.layout);
             }
             if version.storage.set_placement(placement) {

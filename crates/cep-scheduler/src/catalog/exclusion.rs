@@ -24,7 +24,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Exists during one call of a seal.
 pub(super) struct SealGuard<'a> {
-    pub(super) locks: &'a VersionLocks,
+    locks: &'a VersionLocks,
     term: u64,
     seal: SealId,
     _exclusive: OwnedRwLockWriteGuard<()>,

@@ -1,4 +1,4 @@
-//! The leader's loop of automatic repair: it surveys the versions that have a target, and starts jobs.
+//! The leader's loop of automatic repair: it scans the versions that have a target, and starts jobs.
 
 mod jobs;
 mod queue;
@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::repair::{DeadTimes, NodeState, Survey};
+use cep_core::repair::{DeadTimes, NodeState, VersionScan};
 use cep_core::replication::NodeEntries;
 use cep_core::status::{Announcements, list_changed_versions};
 use cep_layout::NodeId;
@@ -23,9 +23,9 @@ use crate::raft::RaftHandle;
 use jobs::Context;
 use queue::Queue;
 
-const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
-/// While the queue has work, surveys take at most one part in this many of the time.
-const SURVEY_TIME_DIVISOR: u32 = 10;
+const SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// While the queue has work, scans take at most one part in this many of the time.
+const SCAN_TIME_DIVISOR: u32 = 10;
 
 /// The registered nodes, and what the live ones have announced.
 pub(crate) type NodeView = (NodeEntries, Announcements);
@@ -38,7 +38,7 @@ pub(crate) async fn repair_forever(
     observe_nodes: impl AsyncFn() -> Result<NodeView, CallError>,
 ) -> Infallible {
     loop {
-        sleep(SURVEY_INTERVAL).await;
+        sleep(SCAN_INTERVAL).await;
         if raft.get_leadership().is_serving
             && raft.get_role_duration() >= ATTACHMENT_PERIOD
             && !list_delays(raft).is_empty()
@@ -69,14 +69,14 @@ async fn run_repair(
     let read_dead_times = || raft.read(|state| state.catalog.get_repair_state().dead_times.clone());
     let mut dead_times = DeadTimes::new(read_dead_times());
     let (mut queue, mut previous_announcements) = (Queue::new(context.clone()), Arc::default());
-    let (mut counted_at, mut next_survey_at) = (Instant::now(), Instant::now());
+    let (mut counted_at, mut next_scan_at) = (Instant::now(), Instant::now());
     loop {
         let (nodes, announcements) = observe_nodes().await?;
         let (delays, now) = (list_delays(raft), Instant::now());
         let kept = nodes.iter().filter(|(_, entry)| entry.drain.is_none());
         let dead = kept.clone().filter(|(_, entry)| !entry.is_alive());
         // A pause of this process is no evidence about the nodes.
-        let elapsed = (now - std::mem::replace(&mut counted_at, now)).min(4 * SURVEY_INTERVAL);
+        let elapsed = (now - std::mem::replace(&mut counted_at, now)).min(4 * SCAN_INTERVAL);
         let dead_nodes = dead.map(|(&node, _)| node).collect();
         let suspended_count = dead_times.advance(elapsed, &dead_nodes, kept.count(), &delays);
         context.status.lock().suspended_node_count = suspended_count as u64;
@@ -93,17 +93,17 @@ async fn run_repair(
         context.set_nodes(nodes);
         queue.select_versions(&states);
 
-        if now >= next_survey_at || !queue.has_pending_deficits() {
+        if now >= next_scan_at || !queue.has_pending_deficits() {
             let announcements = Arc::new(announcements);
             let previous = std::mem::replace(&mut previous_announcements, announcements.clone());
             let changed = list_changed_versions(&previous, &announcements);
-            let surveys = queue.create_surveys(&announcements, &changed);
-            let evaluate = |survey: &Survey| (survey.sealed.info.id, survey.evaluate());
-            let findings = run_blocking(move || surveys.iter().map(evaluate).collect());
+            let scans = queue.create_scans(&announcements, &changed);
+            let evaluate = |scan: &VersionScan| (scan.sealed.info.id, scan.evaluate());
+            let findings = run_blocking(move || scans.iter().map(evaluate).collect());
             queue.set_findings(findings.await);
-            next_survey_at = now + SURVEY_TIME_DIVISOR * now.elapsed();
+            next_scan_at = now + SCAN_TIME_DIVISOR * now.elapsed();
         }
-        let _ = timeout_at(Instant::now() + SURVEY_INTERVAL, queue.run_jobs()).await;
+        let _ = timeout_at(Instant::now() + SCAN_INTERVAL, queue.run_jobs()).await;
     }
 }
 

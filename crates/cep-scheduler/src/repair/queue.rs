@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::catalog::{RepairCopies, SealedVersion};
-use cep_core::repair::{Deficit, Findings, NodeState, Survey};
+use cep_core::repair::{DeficientSegments, Findings, NodeState, VersionScan};
 use cep_core::status::Announcements;
 use cep_layout::{NodeId, RangeSet, VersionId};
 use cep_messages::repair::RepairCopy;
@@ -29,7 +29,7 @@ struct Version {
     sealed: SealedVersion,
     repair_copies: Arc<RepairCopies>,
     target: Target,
-    needs_survey: bool,
+    needs_scan: bool,
     /// The segments that are skipped until `retry_at`.
     deferred_segments: RangeSet,
     retry_at: Option<Instant>,
@@ -47,7 +47,7 @@ pub(super) struct Queue {
     context: Arc<Context>,
     versions: BTreeMap<VersionId, Version>,
     /// Those with the fewest copies come first.
-    deficits: Vec<(VersionId, Deficit)>,
+    deficits: Vec<(VersionId, DeficientSegments)>,
     surplus_copies: Vec<RepairCopy>,
     running: BTreeMap<tokio::task::Id, RunningJob>,
     /// Each returns whether it has added or deleted a copy.
@@ -104,7 +104,7 @@ impl Queue {
             let id = sealed.info.id;
             let version = match previous {
                 Some(previous) => Version {
-                    needs_survey: previous.needs_survey
+                    needs_scan: previous.needs_scan
                         || !Arc::ptr_eq(&previous.sealed.placement, &sealed.placement),
                     sealed,
                     repair_copies: copies.unwrap_or_default(),
@@ -115,7 +115,7 @@ impl Queue {
                     sealed,
                     repair_copies: copies.unwrap_or_default(),
                     target,
-                    needs_survey: true,
+                    needs_scan: true,
                     deferred_segments: RangeSet::new(),
                     retry_at: None,
                     retry_delay: MIN_RETRY_DELAY,
@@ -127,22 +127,22 @@ impl Queue {
         (self.surplus_copies).retain(|copy| self.versions.contains_key(&copy.version));
     }
 
-    /// Returns the surveys that are due. The announcements of `changed` differ from the last call's.
-    pub fn create_surveys(
+    /// Returns the scans that are due. The announcements of `changed` differ from the last call's.
+    pub fn create_scans(
         &mut self,
         announcements: &Arc<Announcements>,
         changed: &BTreeSet<VersionId>,
-    ) -> Vec<Survey> {
-        let (now, mut surveys) = (Instant::now(), Vec::new());
+    ) -> Vec<VersionScan> {
+        let (now, mut scans) = (Instant::now(), Vec::new());
         for (id, version) in &mut self.versions {
             let is_due = version.retry_at.take_if(|time| *time <= now).is_some();
             if is_due {
                 version.deferred_segments = RangeSet::new();
             }
-            if std::mem::take(&mut version.needs_survey) || is_due || changed.contains(id) {
+            if std::mem::take(&mut version.needs_scan) || is_due || changed.contains(id) {
                 let jobs = self.running.values().filter(|job| job.version == *id);
                 let running = RangeSet::from_iter(jobs.flat_map(|job| job.segments.iter()));
-                surveys.push(Survey {
+                scans.push(VersionScan {
                     sealed: version.sealed.clone(),
                     copy_count: version.target.copy_count,
                     nodes: version.target.nodes.clone(),
@@ -152,7 +152,7 @@ impl Queue {
                 });
             }
         }
-        surveys
+        scans
     }
 
     /// Replaces the pending jobs of the versions in `findings`.
@@ -238,7 +238,7 @@ impl Queue {
 
 impl Version {
     fn record_result(&mut self, segments: &RangeSet, has_progress: bool) {
-        self.needs_survey = true;
+        self.needs_scan = true;
         if has_progress {
             self.retry_delay = MIN_RETRY_DELAY;
             return;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cep_core::leader::Attachment;
+use cep_core::leader::RequestedSession;
 use cep_core::requests::check_selection_size;
 use cep_core::state::ClusterState;
 use cep_layout::{Location, Selection, VersionId};
@@ -41,7 +41,7 @@ impl Sessions {
                 location,
             } => {
                 authorize_session(identity, &registration)?;
-                Attachment::from_incarnation(peer, registration, location)?
+                RequestedSession::from_incarnation(peer, registration, location)?
             }
             Call::Finish {
                 request,
@@ -81,7 +81,7 @@ impl Sessions {
                 )));
             }
         };
-        if let Attachment::Holder { node, location, .. } = &attachment {
+        if let RequestedSession::Holder { node, location, .. } = &attachment {
             (self.0.catalog).set_node_location(&identity.name, *node, location);
         }
         let route = route.expect("a call that attaches a session has its route");
@@ -98,7 +98,7 @@ impl Sessions {
         instance: InstanceId,
         registration: Registration,
         location: Location,
-    ) -> Result<Attachment, CallError> {
+    ) -> Result<RequestedSession, CallError> {
         if !self.0.raft.get_leadership().is_serving {
             return Err(describe_not_serving());
         }
@@ -129,16 +129,22 @@ impl Sessions {
             Registration::Stage(stage) => {
                 self.check_selection(stage.version, &stage.selection)
                     .await?;
-                return Ok(Attachment::Stage(stage.clone()));
+                return Ok(RequestedSession::Stage(stage.clone()));
             }
             Registration::Agent(agent) => {
                 self.check_selection(agent.version, &agent.selection)
                     .await?;
-                return Ok(Attachment::Agent(agent.clone(), location, identity.weight));
+                return Ok(RequestedSession::Agent(
+                    agent.clone(),
+                    location,
+                    identity.weight,
+                ));
             }
         };
         match applied {
-            Applied::Registered(peer) => Attachment::from_incarnation(peer, registration, location),
+            Applied::Registered(peer) => {
+                RequestedSession::from_incarnation(peer, registration, location)
+            }
             other => unreachable!("a registration was applied as {other:?}"),
         }
     }

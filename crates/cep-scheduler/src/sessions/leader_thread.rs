@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use cep_core::leader::{
-    Attachment, Inbox, Input, Leader, Output, PlannerSettings, SessionId, StepBudget,
+    Inbox, Input, Leader, Output, PlannerSettings, RequestedSession, SessionId, StepBudget,
 };
 use cep_messages::log::{Command, CommandResult, RequestCommand};
 use cep_messages::session::{CallError, FromScheduler, Leadership};
@@ -28,7 +28,7 @@ const MAX_QUEUED_INSPECTIONS: usize = 64;
 /// Dropped without being called unless this replica is serving.
 type Inspection = Box<dyn FnOnce(&Leader, Duration) + Send>;
 
-type AttachRequest = Box<(Arc<SessionRoute>, Attachment)>;
+type AttachRequest = Box<(Arc<SessionRoute>, RequestedSession)>;
 
 #[derive(Default)]
 struct SharedInbox {
@@ -90,7 +90,7 @@ impl LeaderHandle {
     }
 
     /// Asks for the attachment of the session `route`, to which the thread sends the reply.
-    pub(super) fn attach(&self, route: Arc<SessionRoute>, attachment: Attachment) {
+    pub(super) fn attach(&self, route: Arc<SessionRoute>, attachment: RequestedSession) {
         let (session, kind) = (route.id, attachment.get_kind());
         let request = Box::new((route, attachment));
         self.send(session, Input::Attach { request, kind });

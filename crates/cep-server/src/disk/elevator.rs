@@ -129,7 +129,8 @@ impl<T> Elevator<T> {
         read.read_ahead = 0..0;
         let positions = close_gaps(&needed);
         let seek_bytes = MIN_SPAN_BYTES * positions.ranges().len() as u64;
-        self.order.charge(share, seek_bytes + positions.count());
+        self.order
+            .record_cost(share, seek_bytes + positions.count());
         let span = Span { inode, positions };
         self.active_spans.push(span.clone());
         Some((span, &read.waiter))

@@ -23,7 +23,7 @@ impl KnownEpoch {
     }
 
     /// Adopts `epoch` if it is later.
-    pub(super) fn raise(&self, epoch: Epoch) {
+    pub(super) fn adopt_epoch(&self, epoch: Epoch) {
         self.0.send_if_modified(|known| {
             let is_later = known.number < epoch.number;
             if is_later {
@@ -37,7 +37,7 @@ impl KnownEpoch {
     /// `cep recover`, which only a minority has stored.
     pub fn handle_leadership(&self, leadership: &Leadership) {
         if leadership.leader.is_some() {
-            self.raise(leadership.epoch);
+            self.adopt_epoch(leadership.epoch);
         }
     }
 

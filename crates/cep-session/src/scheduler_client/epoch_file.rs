@@ -34,7 +34,7 @@ impl EpochFile {
     /// Makes the client refuse the schedulers that precede the stored epoch. Blocks.
     pub fn load(&self) {
         match self.read_epoch() {
-            Ok(epoch) => self.client.addresses.known_epoch().raise(epoch),
+            Ok(epoch) => self.client.addresses.known_epoch().adopt_epoch(epoch),
             Err(error) => tracing::warn!("ignoring the cluster epoch in {:?}: {error}", self.path),
         }
     }

@@ -75,12 +75,12 @@ impl World {
 
     /// Records that a heartbeat or a reply of `host` has arrived.
     pub fn record_sign_of_life(&mut self, host: HostId) {
-        self.excuse_silence(host);
+        self.exempt_silent_host(host);
         self.hosts[host].answered_at = self.network.now;
     }
 
     /// Overload that lets nothing of `host` through for a whole lease cannot be told from a crash.
-    fn excuse_silence(&mut self, host: HostId) {
+    fn exempt_silent_host(&mut self, host: HostId) {
         let (now, host) = (self.network.now, &mut self.hosts[host]);
         if self.options.overload.is_some() && now >= host.answered_at + SHORTEST_LEASE {
             host.record_disturbance(now);
@@ -100,7 +100,7 @@ impl World {
     pub fn check_outcome(&mut self, process: ProcessId, outcome: Outcome) {
         let store = self.get_store(process);
         let corrupt = store.corrupt.intersect(&store.held);
-        (0..self.holder_count).for_each(|holder| self.excuse_silence(holder));
+        (0..self.holder_count).for_each(|holder| self.exempt_silent_host(holder));
         let unavailable = if outcome == Outcome::Complete {
             Leaves::new()
         } else {

@@ -37,8 +37,8 @@ struct Process {
 
 /// Delays the messages from some hosts to others.
 struct Blockage {
-    pub(super) from: Range<HostId>,
-    pub(super) to: Range<HostId>,
+    from: Range<HostId>,
+    to: Range<HostId>,
     until: Duration,
 }
 

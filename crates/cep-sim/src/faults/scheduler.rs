@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cep_core::leader::{self, Attachment, Leader, Output};
+use cep_core::leader::{self, Leader, Output, RequestedSession};
 use cep_layout::Location;
 use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
 use cep_messages::session::{
@@ -222,7 +222,7 @@ impl World {
                 peer,
                 registration,
                 location,
-            } => Attachment::from_incarnation(peer, registration, location)?,
+            } => RequestedSession::from_incarnation(peer, registration, location)?,
             Call::Finish {
                 request,
                 peer,
@@ -252,18 +252,18 @@ impl World {
         instance: InstanceId,
         registration: Registration,
         location: Location,
-    ) -> Result<Attachment, CallError> {
+    ) -> Result<RequestedSession, CallError> {
         let owner = OWNER.to_owned();
         let applied = match &registration {
             Registration::Agent(agent) => {
-                return Ok(Attachment::Agent(
+                return Ok(RequestedSession::Agent(
                     agent.clone(),
                     Default::default(),
                     DEFAULT_WEIGHT,
                 ));
             }
             Registration::Stage(stage) => {
-                return Ok(Attachment::Stage(stage.clone()));
+                return Ok(RequestedSession::Stage(stage.clone()));
             }
             Registration::Holder(registration) => self.commit(
                 term_index,
@@ -286,14 +286,14 @@ impl World {
         let Applied::Registered(peer) = applied else {
             unreachable!("a registration was applied as {applied:?}")
         };
-        Attachment::from_incarnation(peer, registration, location)
+        RequestedSession::from_incarnation(peer, registration, location)
     }
 
     fn attach(
         &mut self,
         term_index: usize,
         connection: ConnectionId,
-        attachment: Attachment,
+        attachment: RequestedSession,
     ) -> Result<Reply, CallError> {
         let term = &mut self.cluster.terms[term_index];
         let state = term.stale_state.as_ref().unwrap_or(&self.cluster.state);

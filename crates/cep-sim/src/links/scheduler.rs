@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use cep_core::leader::{
-    self, Attachment, DownloadSlot, Inbox, Input, Leader, PeerKind, PlannerSettings, SessionId,
-    StepBudget,
+    self, DownloadSlot, Inbox, Input, Leader, PeerKind, PlannerSettings, RequestedSession,
+    SessionId, StepBudget,
 };
 use cep_core::state::ClusterState;
 use cep_layout::{Location, PeerId, RequestId};
@@ -284,13 +284,17 @@ impl Scheduler {
         session: usize,
         registration: Registration,
         location: Location,
-    ) -> Result<Attachment, CallError> {
+    ) -> Result<RequestedSession, CallError> {
         let (owner, instance) = (OWNER.to_owned(), InstanceId(session as u64));
         let command = match &registration {
             Registration::Agent(agent) => {
-                return Ok(Attachment::Agent(agent.clone(), location, DEFAULT_WEIGHT));
+                return Ok(RequestedSession::Agent(
+                    agent.clone(),
+                    location,
+                    DEFAULT_WEIGHT,
+                ));
             }
-            Registration::Stage(stage) => return Ok(Attachment::Stage(stage.clone())),
+            Registration::Stage(stage) => return Ok(RequestedSession::Stage(stage.clone())),
             Registration::Holder(holder) => Command::RegisterNode {
                 owner,
                 instance,
@@ -308,7 +312,9 @@ impl Scheduler {
         };
         self.log_index += 1;
         match self.state.apply(self.log_index, command)? {
-            Applied::Registered(peer) => Attachment::from_incarnation(peer, registration, location),
+            Applied::Registered(peer) => {
+                RequestedSession::from_incarnation(peer, registration, location)
+            }
             applied => unreachable!("a registration was applied as {applied:?}"),
         }
     }

@@ -164,7 +164,7 @@ impl Simulation<'_> {
         send_queue.sent_bytes += payload_bytes;
         send_queue
             .pulls
-            .charge(pending.pull.get_queue_share(), payload_bytes);
+            .record_cost(pending.pull.get_queue_share(), payload_bytes);
         self.statistics.pull_count += 1;
         self.statistics.empty_pull_count += u64::from(payload_bytes == 0);
         if pending

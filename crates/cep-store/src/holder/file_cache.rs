@@ -9,12 +9,12 @@ use std::sync::Arc;
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::open_file::{OpenFile, ReadMode};
+use super::open_file::{ReadMode, ReadableFile};
 
 /// The most recently used files, open for reading.
 pub(super) struct FileCache {
     /// A `Path` would be parsed for each hash and comparison, while the lock is held.
-    files: Mutex<LruCache<OsString, Arc<OpenFile>>>,
+    files: Mutex<LruCache<OsString, Arc<ReadableFile>>>,
 }
 
 impl FileCache {
@@ -25,7 +25,7 @@ impl FileCache {
     }
 
     /// Returns the cached file, or opens it. A blocked `open` delays no other file.
-    pub(super) fn open(&self, path: &Path, mode: ReadMode) -> io::Result<Arc<OpenFile>> {
+    pub(super) fn open(&self, path: &Path, mode: ReadMode) -> io::Result<Arc<ReadableFile>> {
         let may_block = mode != ReadMode::Nonblocking;
         let mut files = self.files.lock();
         if let Some(file) = files.get(path.as_os_str())
@@ -38,7 +38,7 @@ impl FileCache {
         }
         let is_full = files.len() == files.cap().get();
         drop(files);
-        let file = Arc::new(OpenFile::open(path)?);
+        let file = Arc::new(ReadableFile::open(path)?);
         if mode != ReadMode::Batched || !is_full {
             self.insert(file.clone());
         }
@@ -46,7 +46,7 @@ impl FileCache {
     }
 
     /// Keeps `file` open.
-    pub(super) fn insert(&self, file: Arc<OpenFile>) {
+    pub(super) fn insert(&self, file: Arc<ReadableFile>) {
         let key = OsString::from(file.path().as_os_str());
         let evicted = self.files.lock().push(key, file);
         drop(evicted);
@@ -59,7 +59,10 @@ impl FileCache {
     }
 
     /// Removes the files that `is_selected`, and returns them. Closing them can block.
-    pub(super) fn remove_files(&self, is_selected: impl Fn(&Path) -> bool) -> Vec<Arc<OpenFile>> {
+    pub(super) fn remove_files(
+        &self,
+        is_selected: impl Fn(&Path) -> bool,
+    ) -> Vec<Arc<ReadableFile>> {
         let mut files = self.files.lock();
         let paths = files.iter().map(|(path, _)| path);
         let paths = Vec::from_iter(paths.filter(|path| is_selected(path.as_ref())).cloned());

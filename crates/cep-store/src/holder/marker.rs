@@ -37,7 +37,7 @@ const WITHDRAWN: u8 = b'w';
 /// The publisher's side of a marker. Dropping it records an interruption.
 pub struct PublicationMarker {
     file: File,
-    pub(super) path: PathBuf,
+    path: PathBuf,
     /// What `drop` writes. Without a failure, it removes the marker.
     failure: Option<u8>,
     is_prepared: bool,

@@ -73,7 +73,7 @@ pub use file_sample::FileSample;
 pub use fragment::FetchBlock;
 pub use marker::PublicationMarker;
 pub use monitor::Monitor;
-pub use open_file::{CallClock, OpenFile, ReadMode};
+pub use open_file::{CallClock, ReadMode, ReadableFile};
 pub use pinned::{PinOptions, StagedCopies};
 pub use progress::{ProgressClock, record_progress};
 pub use scan::{PublicationSource, Scan};

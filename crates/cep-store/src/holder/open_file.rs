@@ -92,7 +92,7 @@ impl ReadAt for File {
 }
 
 /// A published file or a tree file, open for reading.
-pub struct OpenFile {
+pub struct ReadableFile {
     file: File,
     path: Arc<Path>,
     device: u64,
@@ -123,7 +123,7 @@ fn open_and_check_path(path: &Path) -> io::Result<(File, bool)> {
     }
 }
 
-impl OpenFile {
+impl ReadableFile {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         let (file, has_canonical_path) = open_and_check_path(path)?;
         let status = rustix::fs::fstat(&file)?;
@@ -275,9 +275,9 @@ impl OpenFile {
     }
 }
 
-/// Reads an [`OpenFile`] in a [`ReadMode`].
+/// Reads an [`ReadableFile`] in a [`ReadMode`].
 pub(super) struct ModalReader<'a> {
-    file: &'a OpenFile,
+    file: &'a ReadableFile,
     mode: ReadMode,
 }
 

@@ -49,7 +49,7 @@ struct StagedSegment {
 /// Verified and synced copies that are not bound yet. A store has at most one at a time. Dropping
 /// it removes its files.
 pub struct StagedCopies {
-    pub(super) directory: NodeDirectory,
+    directory: NodeDirectory,
     segments: Vec<StagedSegment>,
     is_repair: bool,
     /// The sources that have not answered a pull.

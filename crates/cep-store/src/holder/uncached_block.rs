@@ -10,7 +10,7 @@ use cep_proof::get_covering_leaves;
 
 use super::file_cache::FileCache;
 use super::groups::{get_covering_groups, get_group_bytes};
-use super::open_file::{OpenFile, ReadMode, is_disk_error};
+use super::open_file::{ReadMode, ReadableFile, is_disk_error};
 use super::segment::HeldSegment;
 
 /// Why a block cannot be read in a [`ReadMode`].
@@ -30,7 +30,7 @@ pub struct UncachedBlock {
 /// The open file of one copy of a segment.
 #[derive(Clone)]
 pub struct BlockFile {
-    pub file: Arc<OpenFile>,
+    pub file: Arc<ReadableFile>,
     pub(super) version: VersionId,
     pub(super) copy: Arc<HeldSegment>,
 }

@@ -39,7 +39,7 @@ pub(super) enum Damage {
 
 /// The held leaves of an entry that are not intact.
 pub(super) struct EntryDamage {
-    pub(super) leaves: RangeSet,
+    leaves: RangeSet,
     /// The entry of the other leaves.
     remainder: Option<Entry>,
     pub read_error: Option<io::Error>,

@@ -16,7 +16,7 @@ use super::edges::SeparatedBytes;
 use super::error::{StoreError, WriteError};
 use super::journal::Location;
 use super::leaf_spans::Spans;
-use super::record::{Record, are_leaves_selected};
+use super::record::Record;
 use super::view::View;
 use super::write_checksum::WriteChecksum;
 use crate::{ReceivedBlock, WrittenBlocks};
@@ -64,21 +64,6 @@ impl WorkerStore {
         let mut neighbors = self.get_neighbors(segment, leaves);
         self.retain_stable_neighbors(leaves, &mut neighbors);
         Anchors::select(leaves, &neighbors)
-    }
-
-    /// Verifies the leaves `served` of the response to `request`, and stores nothing.
-    pub fn verify_response(
-        &self,
-        request: &BlockRequest,
-        served: &RangeSet,
-        payload: &[u8],
-    ) -> Result<(), ProofError> {
-        let (segment, block) = self.describe_response(request, served)?;
-        if !are_leaves_selected(&self.layout, segment.id, served) {
-            return Err(ProofError::LeavesNotRequested);
-        }
-        self.verify_block(segment, &block, served, payload)
-            .map(drop)
     }
 
     fn describe_response<'a>(

@@ -1,4 +1,4 @@
-//! What the tasks observe, and its presentation.
+//! What the tasks observe.
 
 use std::collections::HashMap;
 use std::time::Duration;

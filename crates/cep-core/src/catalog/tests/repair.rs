@@ -75,7 +75,7 @@ impl Log {
 }
 
 #[test]
-fn a_release_voids_the_checks_that_preceded_it() {
+fn a_release_invalidates_the_checks_that_preceded_it() {
     let (mut log, [first, second]) = Log::create_with_repair_copies();
 
     assert!(log.release_copy(&first, &[second.node], 0));
@@ -97,7 +97,7 @@ fn a_release_needs_enough_other_witnesses_that_are_not_draining() {
 }
 
 #[test]
-fn a_release_fails_if_the_target_has_risen_or_is_gone() {
+fn a_release_fails_if_the_target_has_increased_or_is_removed() {
     let (mut log, [copy, _]) = Log::create_with_repair_copies();
 
     for copy_count in [Some(2), None, Some(1)] {

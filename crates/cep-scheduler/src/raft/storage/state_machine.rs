@@ -41,8 +41,8 @@ fn decode_command(entry: &Entry) -> Option<Result<Command, DecodeError>> {
 #[derive(Clone)]
 pub(in crate::raft) struct StateMachine(Arc<Shared>);
 
-pub(crate) struct Shared {
-    pub(super) state: RwLock<AppliedState>,
+struct Shared {
+    state: RwLock<AppliedState>,
     snapshot_file: SnapshotFile,
     identity: Arc<IdentityFile>,
     snapshot_bytes: AtomicU64,

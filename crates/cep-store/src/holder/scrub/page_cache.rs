@@ -8,7 +8,7 @@ use std::path::Path;
 use cep_layout::RangeSet;
 use rustix::fs::{Advice, fadvise};
 
-use crate::holder::open_file::OpenFile;
+use crate::holder::open_file::ReadableFile;
 
 /// Evicts at least `positions` of the file at `path`, if that can be opened.
 pub fn evict_pages(path: &Path, positions: Vec<Range<u64>>) {
@@ -28,7 +28,7 @@ pub fn evict_pages(path: &Path, positions: Vec<Range<u64>>) {
 /// Returns whether the kernel confirms that it caches none of `positions` of the file at `path`.
 pub fn is_evicted(path: &Path, positions: &[Range<u64>]) -> bool {
     let mut runs = positions.iter().filter(|run| !run.is_empty());
-    OpenFile::open(path)
+    ReadableFile::open(path)
         .is_ok_and(|file| runs.all(|run| file.count_cached_pages(run.clone()) == Some(0)))
 }
 

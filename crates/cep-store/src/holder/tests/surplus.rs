@@ -36,7 +36,7 @@ fn assert_refusal(mut fixture: Fixture, sealed: &Sealed) {
 }
 
 #[test]
-fn only_a_check_of_its_own_segments_voids_a_deletion() {
+fn only_a_check_of_its_own_segments_invalidates_a_deletion() {
     let (mut fixture, sealed) = create_prepared();
     (fixture
         .writer
@@ -53,7 +53,7 @@ fn only_a_check_of_its_own_segments_voids_a_deletion() {
 }
 
 #[test]
-fn a_restart_or_another_preparation_voids_a_deletion() {
+fn a_restart_or_another_preparation_invalidates_a_deletion() {
     let (fixture, sealed) = create_prepared();
     assert_refusal(fixture.restart(), &sealed);
 

@@ -24,7 +24,7 @@ impl HolderWriter {
         });
     }
 
-    /// Voids the prepared deletion if it has any of `segments`.
+    /// Invalidates the prepared deletion if it has any of `segments`.
     pub(super) fn cancel_deletion(&mut self, version: VersionId, segments: &RangeSet) {
         (self.prepared_deletion).take_if(|prepared| {
             prepared.version == version && prepared.segments.intersects(segments)

@@ -17,7 +17,7 @@ use crate::status::{Announcements, combine_announcements};
 const MIN_BATCH_BYTES: u64 = 4 << 20;
 const MAX_BATCH_BYTES: u64 = 1 << 30;
 const BATCHES_PER_NODE: u64 = 32;
-/// The limit of the deficits, and of the surplus copies, that one survey returns.
+/// The limit of the deficits, and of the surplus copies, that one scan returns.
 const MAX_RESULT_COUNT: usize = 4096;
 
 /// What a registered node is to the repair of one dataset.
@@ -32,7 +32,7 @@ pub enum NodeState {
 }
 
 /// The input for one version. Its evaluation takes time in proportion to the segments.
-pub struct Survey {
+pub struct VersionScan {
     pub sealed: SealedVersion,
     pub copy_count: u32,
     pub nodes: Arc<BTreeMap<NodeId, NodeState>>,
@@ -43,18 +43,18 @@ pub struct Survey {
 }
 
 /// Segments that have a source, and of which some byte may have only `copy_count` copies.
-pub struct Deficit {
+pub struct DeficientSegments {
     pub copy_count: u32,
     pub batch: SegmentBatch,
 }
 
 #[derive(Default)]
 pub struct Findings {
-    pub deficits: Vec<Deficit>,
+    pub deficits: Vec<DeficientSegments>,
     pub surplus_copies: Vec<RepairCopy>,
 }
 
-impl Survey {
+impl VersionScan {
     pub fn evaluate(&self) -> Findings {
         let live = self.select_announcements(NodeState::Alive);
         let (mut deficits, mut needed) = self.count_copies(&live);
@@ -122,7 +122,7 @@ impl Survey {
             .collect()
     }
 
-    fn split_deficits(&self, levels: Vec<RangeSet>) -> Vec<Deficit> {
+    fn split_deficits(&self, levels: Vec<RangeSet>) -> Vec<DeficientSegments> {
         let all_segments = (levels.iter()).fold(RangeSet::new(), |all, level| all.union(level));
         let total_bytes = self.sealed.count_bytes(&all_segments);
         let batch_bytes = (total_bytes / (BATCHES_PER_NODE * self.nodes.len().max(1) as u64))
@@ -135,7 +135,7 @@ impl Survey {
             deficits.extend(
                 batches
                     .into_iter()
-                    .map(|batch| Deficit { copy_count, batch }),
+                    .map(|batch| DeficientSegments { copy_count, batch }),
             );
             excluded = excluded.union(&segments);
         }
@@ -160,7 +160,7 @@ impl Survey {
                 && !segments.intersects(&self.excluded_segments)
                 && !segments.intersect(served).intersects(needed)
             {
-                // The next survey decides about the other copies of these segments.
+                // The next scan decides about the other copies of these segments.
                 segments.iter().for_each(|run| needed.insert(run));
                 let segments = RangeSet::clone(segments);
                 let binding = PinnedBinding { number, segments };
