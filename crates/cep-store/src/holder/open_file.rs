@@ -275,7 +275,7 @@ impl ReadableFile {
     }
 }
 
-/// Reads an [`ReadableFile`] in a [`ReadMode`].
+/// Reads a [`ReadableFile`] in a [`ReadMode`].
 pub(super) struct ModalReader<'a> {
     file: &'a ReadableFile,
     mode: ReadMode,
