@@ -24,9 +24,9 @@ def iter_imported_names(source: str, package: str) -> Iterator[str]:
 def check_no_cycle(directory: Path) -> None:
     """Raises `graphlib.CycleError`, with the names of the modules, if the package has a cycle."""
     imported_names = {}
-    for file in sorted([*directory.rglob("*.py"), *directory.rglob("*.pyi")]):
-        *package, stem = file.relative_to(directory.parent).with_suffix("").parts
-        module = ".".join([*package, stem]).removesuffix(".__init__")
+    for file in sorted([*directory.rglob("*.py"), *directory.rglob("*.so")]):
+        *package, file_name = file.relative_to(directory.parent).parts
+        module = ".".join([*package, file_name.partition(".")[0]]).removesuffix(".__init__")
         source = file.read_text(encoding="utf-8") if file.suffix == ".py" else ""
         imported_names[module] = list(iter_imported_names(source, ".".join(package)))
     graph = {

@@ -449,7 +449,7 @@ impl AvailabilityWatch {
         let (version, unsupported) = (self.version, &self.verdict.unsupported.union(&resumable));
         // The faults of the holders of one range are sought together, so that their waits do not add
         // up: a failure of one causes a list of the others, and a blocked file a test.
-        let doubted = (self.collect_absent(missing, |reason| reason != Absence::NotPublished))
+        let faulty = (self.collect_absent(missing, |reason| reason != Absence::NotPublished))
             .union(&self.collect_held(missing, |holder| holder.is_failing))
             .union(&lost);
         for (&node, holder) in &self.holders {
@@ -479,8 +479,9 @@ impl AvailabilityWatch {
             if holder.is_failing && !state.accepts_requests(time) {
                 continue;
             }
-            let is_doubted = !is_decisive && holder.positions.intersects(&doubted);
-            let is_needed = holder.is_failing || holder.is_presumed || is_doubted || is_listed;
+            let shares_faulty_bytes = !is_decisive && holder.positions.intersects(&faulty);
+            let is_needed =
+                holder.is_failing || holder.is_presumed || shares_faulty_bytes || is_listed;
             let needs_list = state.take_list_request(time, version, is_needed, is_listed);
             let mut blocks = Vec::new();
             if !is_recent(state.tested_at, time, TEST_INTERVAL) {

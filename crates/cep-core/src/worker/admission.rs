@@ -40,7 +40,7 @@ impl Worker {
         self.throttled.ping_reply = replies.fold(self.throttled.ping_reply, Ord::max);
         let has_leader = self.leader.has_leader(now);
         if !has_leader {
-            self.throttled.admit_by_slot(now, self.seed);
+            self.throttled.admit_due_sources(now, self.seed);
         }
         // An admitted worker that pulls without an assignment judges the holder itself. Otherwise its
         // pull is its test.
@@ -81,10 +81,11 @@ impl Worker {
             let suspects = self.watch.iter_suspect_holders(&verdict.unsupported);
             let mut pinged =
                 Vec::from_iter(suspects.filter_map(|node| self.leader.queued_nodes.get(&node)));
-            let slot = period + self.seed / PING_INTERVAL_MS;
+            let ping_index = period + self.seed / PING_INTERVAL_MS;
             if self.leader.is_current(now) {
-                pinged
-                    .retain(|it| slot.is_multiple_of(it.waiter_count.div_ceil(PING_COUNT).max(1)));
+                pinged.retain(|it| {
+                    ping_index.is_multiple_of(it.waiter_count.div_ceil(PING_COUNT).max(1))
+                });
             } else {
                 if pinged.is_empty() {
                     let (origin, seed) = (self.throttled.expires_at, self.seed);
@@ -93,7 +94,7 @@ impl Worker {
                     pinged.extend(self.throttled.iter_queued().filter(|it| is_slot_due(it)));
                 }
                 // No leader passes on another worker's reply, so each worker pings one node.
-                let index = slot % pinged.len().max(1) as u64;
+                let index = ping_index % pinged.len().max(1) as u64;
                 pinged = Vec::from_iter(pinged.get(index as usize).copied());
             }
             for source in &pinged {

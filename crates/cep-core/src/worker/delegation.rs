@@ -18,7 +18,7 @@ pub struct AcceptedBlock(RangeSet);
 
 impl Worker {
     /// Leaves the pulls to an agent. It must have none.
-    pub fn delegate(&mut self) {
+    pub fn delegate_pulls(&mut self) {
         let (reason, nodes) = (StallReason::Queued, Vec::new());
         self.delegation = Some(Delegation {
             stall: Stall { reason, nodes },
@@ -32,10 +32,10 @@ impl Worker {
         self.delegation.is_some()
     }
 
-    /// Makes the request pull by itself. No agent has vouched for its holders during `doubt`, which
+    /// Makes the request pull by itself. No agent has vouched for its holders during `unconfirmed_duration`, which
     /// counts toward the report of a range that turns out to have none.
-    pub fn end_delegation(&mut self, now: Duration, doubt: Duration) {
-        self.start_watching(now, doubt);
+    pub fn end_delegation(&mut self, now: Duration, unconfirmed_duration: Duration) {
+        self.start_watching(now, unconfirmed_duration);
         if self.delegation.take().is_some() {
             self.leader = LeaderView::new(now);
             self.first_ping_at = Some(now);
@@ -43,12 +43,12 @@ impl Worker {
         }
     }
 
-    /// Makes the delegated request watch its holders, unless it does. `doubt` is as in [`Worker::end_delegation`].
-    pub fn start_watching(&mut self, now: Duration, doubt: Duration) {
+    /// Makes the delegated request watch its holders, unless it does. `unconfirmed_duration` is as in [`Worker::end_delegation`].
+    pub fn start_watching(&mut self, now: Duration, unconfirmed_duration: Duration) {
         if let Some(delegation) = &mut self.delegation
             && !std::mem::replace(&mut delegation.is_watching, true)
         {
-            self.watch.add_credit(now, doubt);
+            self.watch.add_credit(now, unconfirmed_duration);
         }
     }
 
@@ -108,7 +108,7 @@ impl Worker {
         }
         self.watch = AvailabilityWatch::new(self.coverage.positions.layout().version().id, now);
         self.reporter.set_attached(false);
-        self.delegate();
+        self.delegate_pulls();
         true
     }
 

@@ -88,7 +88,7 @@ impl ThrottledSources {
     }
 
     /// Takes the slots that are due without a leader. Only a recent ping shows that a link has room.
-    pub(super) fn admit_by_slot(&mut self, now: Duration, seed: u64) {
+    pub(super) fn admit_due_sources(&mut self, now: Duration, seed: u64) {
         let (sent_at, mut round_trip) = self.ping_reply;
         if now >= sent_at + round_trip + SUSPICION_TIMEOUT {
             round_trip = round_trip.max(SUSPICION_TIMEOUT);

@@ -29,7 +29,7 @@ use crate::pull::Receiver;
 
 /// A task gives up its agents when none has vouched for this long. A report is due 12 s later, and
 /// its own detector needs [`SUSPICION_TIMEOUT`].
-const MAX_DOUBT: Duration = Duration::from_secs(11);
+const MAX_UNCONFIRMED_DURATION: Duration = Duration::from_secs(11);
 /// The limit of the consecutive agents that end before they have vouched.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// A request gets a further thread that stores blocks for each of this many bytes, up to the limit.
@@ -66,7 +66,7 @@ pub(crate) enum Departure {
 }
 
 /// How long no agent has vouched, and how many have been tried in that time.
-struct Doubt {
+struct UnconfirmedPeriod {
     duration: Stopwatch,
     attempt_count: usize,
 }
@@ -79,7 +79,7 @@ impl Feed {
         connection: (AgentReader, AgentWriter),
         is_successor: bool,
     ) -> Departure {
-        let mut doubt = Doubt {
+        let mut period = UnconfirmedPeriod {
             duration: Stopwatch::start_at(Duration::ZERO),
             attempt_count: usize::from(is_successor),
         };
@@ -87,24 +87,24 @@ impl Feed {
         let (mut connection, mut departure) = (Some(connection), Departure::AgentFailed);
         while let Some(current) = connection.take() {
             if self
-                .follow_agent(current, &mut doubt, &mut age)
+                .follow_agent(current, &mut period, &mut age)
                 .await
                 .is_some()
             {
                 departure = Departure::Unsupported;
                 break;
             }
-            doubt.attempt_count += 1;
-            if doubt.attempt_count <= MAX_ATTEMPT_COUNT
+            period.attempt_count += 1;
+            if period.attempt_count <= MAX_ATTEMPT_COUNT
                 && self.receiver.inspect(Worker::get_completion).is_none()
             {
                 connection = self.agent.connect(AgentService::Subscription).await;
             }
         }
-        let doubt = doubt.duration.read_elapsed();
+        let duration = period.duration.read_elapsed();
         tracing::info!("the request continues without the agent of this host");
         self.receiver.update(|worker, now| {
-            worker.end_delegation(now, doubt);
+            worker.end_delegation(now, duration);
             worker.grow_window(self.window_bytes.unwrap_or(0));
         });
         (self.task_window_bytes, self.age) = (u64::MAX, age);
@@ -115,7 +115,7 @@ impl Feed {
     async fn follow_agent(
         &self,
         (mut reader, mut writer): (AgentReader, AgentWriter),
-        doubt: &mut Doubt,
+        period: &mut UnconfirmedPeriod,
         age: &mut Stopwatch,
     ) -> Option<()> {
         let subscribe = self.build_subscription(age.read_elapsed());
@@ -126,24 +126,24 @@ impl Feed {
         writer.queue(&subscribe).ok()?;
         drop(subscribe);
         // A successor knows nothing about the holders until it has had the time to suspect them.
-        let vouches_at =
-            age.read_elapsed() + SUSPICION_TIMEOUT * u32::from(doubt.attempt_count > 0);
+        let informed_at =
+            age.read_elapsed() + SUSPICION_TIMEOUT * u32::from(period.attempt_count > 0);
         let threads = BlockThreads::default();
         let read_statuses = async {
             let mut sockets = None;
             loop {
                 let status = self.agent.read_message::<Status>(&mut reader);
-                let (status, _) = doubt.duration.run_until(Duration::MAX, status).await??;
+                let (status, _) = period.duration.run_until(Duration::MAX, status).await??;
                 if sockets.is_none() {
                     sockets = Some(self.start_threads(status.token, &threads).await?);
                 }
-                let duration = doubt.duration.read_elapsed();
-                if status.support == Support::None || duration >= MAX_DOUBT {
+                let duration = period.duration.read_elapsed();
+                if status.support == Support::None || duration >= MAX_UNCONFIRMED_DURATION {
                     return Some(());
                 }
-                let is_informed = age.read_elapsed() >= vouches_at;
+                let is_informed = age.read_elapsed() >= informed_at;
                 if is_informed {
-                    (doubt.duration, doubt.attempt_count) =
+                    (period.duration, period.attempt_count) =
                         (Stopwatch::start_at(Duration::ZERO), 0);
                 }
                 self.receiver.update(|worker, now| {
@@ -231,7 +231,7 @@ impl Feed {
                 .spawn(receive)
             {
                 self.agent
-                    .avoid(format_args!("cannot start a thread: {error}"));
+                    .avoid_agent(format_args!("cannot start a thread: {error}"));
                 return None;
             }
         }

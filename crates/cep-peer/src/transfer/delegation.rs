@@ -20,7 +20,7 @@ use crate::agent::protocol::ReadReply;
 use crate::agent::{Departure, Feed};
 
 /// How long a task pulls by itself before its first return. That doubles with each return.
-const MIN_INDEPENDENCE: Duration = SUSPICION_TIMEOUT.saturating_add(QUERY_INTERVAL);
+const MIN_UNDELEGATED_DURATION: Duration = SUSPICION_TIMEOUT.saturating_add(QUERY_INTERVAL);
 /// The interval at which it then looks for an agent.
 const AGENT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The number and the interval of the checks for a moment at which it stores no response.
@@ -107,7 +107,7 @@ impl Delegation {
 
     /// Like [`Self::find_agent`], for a request that has just left its agent.
     pub async fn wait_for_return(self) -> (Self, DelegationEvent) {
-        let duration = MIN_INDEPENDENCE * (1 << self.return_count.min(8));
+        let duration = MIN_UNDELEGATED_DURATION * (1 << self.return_count.min(8));
         let mut stopwatch = Stopwatch::start_at(Duration::ZERO);
         (stopwatch.run_until(duration, std::future::pending::<()>())).await;
         self.find_agent().await

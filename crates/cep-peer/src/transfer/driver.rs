@@ -3,7 +3,7 @@
 mod finish;
 mod reports;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::monitor::SUSPICION_TIMEOUT;
@@ -11,13 +11,14 @@ use cep_core::worker::{Completion, ReportState, StallReason, Worker};
 use cep_layout::RequestLayout;
 use cep_messages::session::Outcome;
 use cep_session::{Error, ErrorKind, LEADER_TIMEOUT, SchedulerClient, Stopwatch};
-use cep_store::worker::{Cancellation, WorkerStore};
+use cep_store::worker::WorkerStore;
 use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use super::prior_wait::StartupWait;
+use super::startup::StoreCell;
 use super::stream::StreamSender;
 use super::waiting::{LeaderWait, StallAction, Waits};
 use super::{
@@ -42,14 +43,6 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a task verifies before it reports, and the interval at which an update looks for its probes.
 const VERIFICATION_SLICE: Duration = Duration::from_millis(5);
-
-/// What a transfer shares with its task.
-#[derive(Clone, Default)]
-pub(super) struct StoreCell {
-    /// Empty until the store has been opened.
-    pub(super) store: Arc<OnceLock<Arc<WorkerStore>>>,
-    pub(super) cancellation: Cancellation,
-}
 
 /// The result of a step on a blocking thread.
 enum DiskResult {
@@ -83,7 +76,7 @@ enum RegistrationState {
 struct Driver {
     attachment: Attachment,
     layout: Arc<RequestLayout>,
-    store: Arc<WorkerStore>,
+    pub(super) store: Arc<WorkerStore>,
     events: mpsc::UnboundedSender<TransferEvent>,
     summary: Summary,
     disk_tasks: JoinSet<Result<DiskResult, Error>>,

@@ -31,7 +31,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::pool::Pool;
 pub use attachment::{Attachment, AttachmentEvent};
-use driver::StoreCell;
 pub use holders::Holders;
 pub use latest::AliasKey;
 pub use prior_wait::PriorWait;
@@ -40,6 +39,7 @@ pub use query::{Query, ResolvedQuery};
 pub use request::{Destination, GetRequest};
 pub use stages::Stages;
 pub use stall::Stall;
+use startup::StoreCell;
 pub use startup::enable_write_monitor;
 pub use stream::{StreamOptions, StreamReader};
 pub use summary::{LossReport, Summary, TransferEvent};

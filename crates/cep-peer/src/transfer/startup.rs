@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cep_core::monitor::SUSPICION_TIMEOUT;
@@ -24,7 +24,6 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::delegation::Delegation;
-use super::driver::StoreCell;
 use super::holders::HeldSegments;
 use super::prior_wait::StartupWait;
 use super::stages::Stages;
@@ -39,6 +38,14 @@ use crate::pull::Receiver;
 const PARALLEL_REQUEST_BYTES: u64 = 128 << 20;
 /// How long a rerun on a complete output waits for the cluster before it only verifies it.
 const RERUN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a transfer shares with its task.
+#[derive(Clone, Default)]
+pub(super) struct StoreCell {
+    /// Empty until the store has been opened.
+    pub(super) store: Arc<OnceLock<Arc<WorkerStore>>>,
+    pub(super) cancellation: Cancellation,
+}
 
 static USES_WRITE_MONITOR: AtomicBool = AtomicBool::new(false);
 
@@ -156,7 +163,7 @@ pub(super) async fn start(
     receiver.update(|worker, _| {
         let mut max_window_bytes = u64::MAX;
         if is_delegated {
-            worker.delegate();
+            worker.delegate_pulls();
             max_window_bytes = select_task_window(layout.requested_bytes());
         }
         match window_bytes {

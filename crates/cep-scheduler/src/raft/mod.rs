@@ -7,6 +7,7 @@ mod contact;
 mod context;
 mod epoch;
 mod handle;
+mod life_cycle;
 mod metadata;
 mod monitor;
 mod moves;

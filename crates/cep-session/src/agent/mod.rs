@@ -166,7 +166,7 @@ impl Agent {
             return None;
         }
         let result = self.find_socket().await;
-        let socket = result.map_err(|error| self.avoid(error)).ok()??;
+        let socket = result.map_err(|error| self.avoid_agent(error)).ok()??;
         let config = cep_messages::encode(&self.0.config);
         let frame = cep_transport::encode_frame(&AgentHello { service, config }, 0);
         // The buffer of a new socket takes it, unless the agent has just ended. The caller then reads the
@@ -213,7 +213,7 @@ impl Agent {
     }
 
     /// Makes this client do without an agent for a while, because of `cause`.
-    pub fn avoid(&self, cause: impl std::fmt::Display) {
+    pub fn avoid_agent(&self, cause: impl std::fmt::Display) {
         let now = Instant::now();
         let previous = (self.0.avoided_until.lock()).replace(now + AVOIDANCE_DURATION);
         if previous.is_none_or(|time| time < now) {
@@ -229,7 +229,7 @@ impl Agent {
         let mut silence = Stopwatch::start_at(Duration::ZERO);
         let result = (silence.run_until(AGENT_SILENCE_TIMEOUT, reader.read_with_payload())).await;
         if result.is_none() {
-            self.avoid(format_args!(
+            self.avoid_agent(format_args!(
                 "it has been silent for {AGENT_SILENCE_TIMEOUT:?}"
             ));
         }

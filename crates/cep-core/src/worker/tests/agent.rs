@@ -24,7 +24,7 @@ fn create_idle_receiver() -> (Scenario, Demand) {
 /// Returns a task whose agent has just said that only its cache has some missing bytes.
 fn create_watching_task() -> Scenario {
     let mut scenario = Scenario::new();
-    scenario.worker.delegate();
+    scenario.worker.delegate_pulls();
     scenario.set_fault(1, Fault::Dead);
     scenario.run(SUSPICION_TIMEOUT + Duration::from_secs(1), &serve_all);
     (scenario.worker).start_watching(scenario.now, Duration::from_secs(1));
