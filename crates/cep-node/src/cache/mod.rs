@@ -4,6 +4,7 @@
 //! the leaves that are asked for, and each of them once. The leader decides who asks it.
 //! Leaves for which the disk has no space stay in memory only.
 
+mod buffers;
 mod disk;
 
 use std::num::NonZeroUsize;
@@ -30,6 +31,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
+use buffers::BufferPool;
 use disk::CacheDisk;
 
 /// The limit of the fetched bytes that wait for the disk. Further ones stay in memory only.
@@ -39,7 +41,7 @@ const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
 /// The memory of a chunk without blocks.
 const CHUNK_OVERHEAD_BYTES: u64 = 512;
 /// Evicted memory returns to the kernel in steps of this size, or of a quarter of the capacity if that
-/// is more. Otherwise each thread that loads chunks could keep a whole capacity of free memory.
+/// is more. Otherwise each thread that loads small blocks could keep a whole capacity of free memory.
 const MIN_RELEASED_BYTES: u64 = 16 << 20;
 const MAX_SEGMENT_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
 /// The number of chunks whose last load is remembered: twice those of the largest default size.
@@ -131,6 +133,7 @@ pub(crate) struct Cache {
     pool: Pool,
     segments: Mutex<LruCache<(VersionId, SegmentId), SegmentLookup>>,
     memory: Mutex<Memory>,
+    buffers: BufferPool,
     load_times: Mutex<LruCache<Chunk, Instant>>,
     disk: CacheDisk,
     unwritten_bytes: Semaphore,
@@ -173,6 +176,7 @@ impl Cache {
                 capacity_bytes: memory_bytes,
                 evicted_bytes: 0,
             }),
+            buffers: BufferPool::default(),
             load_times: Mutex::new(LruCache::new(MAX_LOAD_TIME_COUNT)),
             disk: CacheDisk::new(disk::READ_TIMEOUT),
             unwritten_bytes: Semaphore::new(MAX_UNWRITTEN_BYTES),
@@ -347,9 +351,11 @@ impl Cache {
         let load = || async {
             self.memory.lock().add_bytes(&chunk, CHUNK_OVERHEAD_BYTES);
             if let Some(store) = self.store.clone().filter(|store| store.contains(&chunk)) {
-                let segment = segment.clone();
+                let (segment, buffers) = (segment.clone(), self.buffers.clone());
                 let read = move || {
-                    store.read_records(&chunk, |body| CachedBlock::decode(&segment.record, body))
+                    store.read_records(&chunk, |body| {
+                        CachedBlock::decode(&segment.record, body, |data| buffers.copy_bytes(data))
+                    })
                 };
                 let blocks = self.disk.try_read(read).await;
                 loaded.state.lock().has_unread_file = blocks.is_none();
@@ -392,7 +398,7 @@ impl Cache {
             state.fetching_leaves = state.fetching_leaves.subtract(&leaves);
         }
         loaded.fetch_ended.notify_waiters();
-        let Some((block, payload)) = fetched else {
+        let Some((block, proof)) = fetched else {
             // The segment's holders may have changed.
             self.segments.lock().pop(&(chunk.version, chunk.segment));
             return;
@@ -400,23 +406,25 @@ impl Cache {
         if loaded.state.lock().has_unread_file {
             return;
         }
-        if let Ok(_permit) = self.unwritten_bytes.try_acquire_many(payload.len() as u32) {
+        let payload_bytes = block.data().len() + proof.len();
+        if let Ok(_permit) = self.unwritten_bytes.try_acquire_many(payload_bytes as u32) {
             let reuse_interval = loaded.reuse_interval.get().copied().unwrap_or_default();
             let append = move |store: &CacheStore| {
-                store.append_record(chunk, reuse_interval, &[&block.encode_header(), &payload]);
+                let parts = [&block.encode_header(), block.data(), &proof];
+                store.append_record(chunk, reuse_interval, &parts);
             };
             self.access_store(append).await;
         }
     }
 
-    /// Returns `leaves` and their payload from the first holder that has all of them.
+    /// Returns `leaves` and their proof from the first holder that has all of them.
     async fn fetch_block(
         &self,
         segment: &Segment,
         chunk: Chunk,
         leaves: &RangeSet,
         read_ahead: Range<u64>,
-    ) -> Option<(Arc<CachedBlock>, bytes::Bytes)> {
+    ) -> Option<(Arc<CachedBlock>, Vec<u8>)> {
         let request = BlockRequest {
             segment: chunk.segment,
             leaves: leaves.clone(),
@@ -439,10 +447,14 @@ impl Cache {
             if served.outcome != BlockOutcome::Complete {
                 continue;
             }
-            if let Ok(block) = CachedBlock::verify(&segment.record, leaves, &served.payload) {
+            let (record, copy_data) = (&segment.record, |data: &_| self.buffers.copy_bytes(data));
+            if let Ok(block) = CachedBlock::verify_into(record, leaves, &served.payload, copy_data)
+            {
                 fetch.record_delivery(source);
                 self.pool.report_verified_block(source);
-                return Some((block, served.payload));
+                // A copy, so that the response's buffer does not wait for the disk.
+                let proof = served.payload[block.data().len()..].to_vec();
+                return Some((block, proof));
             }
             drop((self.pool).report_failed_proof(source, segment.version, None, served.request));
         }

@@ -50,11 +50,16 @@ impl CachedBlock {
         [&(leaves.len() as u32).to_le_bytes(), leaves.as_slice()].concat()
     }
 
-    /// Decodes and verifies a record.
-    pub fn decode(segment: &SegmentRecord, record: &[u8]) -> Option<Arc<Self>> {
+    /// Decodes and verifies a record, and keeps the data where `copy_data` puts it.
+    pub fn decode(
+        segment: &SegmentRecord,
+        record: &[u8],
+        copy_data: impl FnOnce(&[u8]) -> Bytes,
+    ) -> Option<Arc<Self>> {
         let (length, rest) = record.split_first_chunk()?;
         let (leaves, payload) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        Self::verify(segment, &cep_messages::decode(leaves).ok()?, payload).ok()
+        let leaves = cep_messages::decode(leaves).ok()?;
+        Self::verify_into(segment, &leaves, payload, copy_data).ok()
     }
 
     /// Calls `visit` with the file offset and the bytes of each run of `offsets` that this block has.
@@ -79,6 +84,11 @@ impl CachedBlock {
             }
             data = &data[(stored.end - stored.start) as usize..];
         }
+    }
+
+    /// Returns the block's bytes, with which its payload starts.
+    pub fn data(&self) -> &[u8] {
+        &self.data
     }
 
     pub fn hashes(&self) -> &BlockHashes {
@@ -270,7 +280,7 @@ mod tests {
                     let payload = encode_from_file(&file, &extent, &leaves);
                     let block = CachedBlock::verify(&segment, &leaves, &payload).unwrap();
                     let record = [block.encode_header(), payload].concat();
-                    CachedBlock::decode(&segment, &record).unwrap()
+                    CachedBlock::decode(&segment, &record, Bytes::copy_from_slice).unwrap()
                 });
                 let request = BlockRequest {
                     segment: 0,
