@@ -40,6 +40,14 @@ pub(super) struct DownloadCounters {
     reported_at: Duration,
 }
 
+impl DownloadCounters {
+    /// Returns the bytes that arrive at `bytes_per_s` between the report and `now`, or until the next is due.
+    pub fn estimate_unreported_bytes(&self, now: Duration, bytes_per_s: u64) -> u64 {
+        let age = now.saturating_sub(self.reported_at).min(REPORT_DELAY);
+        (age.as_secs_f64() * bytes_per_s as f64) as u64
+    }
+}
+
 struct UploadCounters {
     sent_bytes: CounterHistory,
     busy_ms: CounterHistory,

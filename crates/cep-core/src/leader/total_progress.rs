@@ -42,6 +42,9 @@ impl Leader {
             if missing_bytes > 0 {
                 can_finish &= !session.has_lost_cells;
                 let throughput = self.measure_throughput(now, session.peer);
+                let unreported_bytes =
+                    download.estimate_unreported_bytes(now, throughput.bytes_per_s);
+                let missing_bytes = missing_bytes.saturating_sub(unreported_bytes).max(1);
                 let sources = self
                     .planner
                     .list_sources(self.rates.get_receiver(session.peer));

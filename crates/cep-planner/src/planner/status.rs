@@ -19,6 +19,9 @@ const MAX_CHAIN_LENGTH: usize = 32;
 /// A receiver's own link counts as its limit from this share of its estimated capacity.
 const BUSY_DOWNLINK_SHARE: f64 = 0.8;
 
+/// A receiver keeps up with its relays if it needs at most this long for the cells that they hold.
+const MAX_RELAY_LAG_S: f64 = 5.0;
+
 /// What a receiver has recently counted.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Throughput {
@@ -213,7 +216,7 @@ impl Planner {
             let partial = replicas.fold(0, |cells, replica| cells | replica.damaged);
             entry.get_needed() & !offered & !partial & !version.get_stored_cells(entry.region) != 0
         };
-        let link = self.find_limiting_link(key, is_saturated);
+        let link = self.find_limiting_link(key, &is_saturated);
         let wire_bytes_per_s = throughput.bytes_per_s as f64 * request.shape.overhead_factor;
         let is_downlink_busy =
             wire_bytes_per_s >= BUSY_DOWNLINK_SHARE * state.network.get_download_rate(key);
@@ -229,7 +232,8 @@ impl Planner {
             // Behind a slow node, the worker's highest rate underestimates its own link.
             link.clone()
         } else if is_downlink_busy && link.is_some() {
-            Bottleneck::DownloadLink
+            self.find_node_behind_relays(key, wire_bytes_per_s, &is_saturated)
+                .unwrap_or(Bottleneck::DownloadLink)
         } else if request.open_entries.iter().any(has_no_source) {
             Bottleneck::NoSource
         } else if state.histories[key]
@@ -240,6 +244,43 @@ impl Planner {
         } else {
             link.unwrap_or(Bottleneck::BusySources)
         }
+    }
+
+    /// Returns a saturated node with cells that `key` and its relays all lack, if it keeps up with those relays.
+    fn find_node_behind_relays(
+        &self,
+        key: PeerKey,
+        wire_bytes_per_s: f64,
+        is_saturated: impl Fn(PeerId) -> bool,
+    ) -> Option<Bottleneck> {
+        let (state, request) = (&self.state, &self.state.index[key]);
+        let mut relays = Vec::new();
+        for source in self.iter_assigned_sources(key) {
+            match state.index.get(source) {
+                Some(relay) => relays.push(relay),
+                None if is_saturated(state.peers.get(source)?.id) => {}
+                None => return None,
+            }
+        }
+        let (mut lag_cell_count, mut node) = (0, None);
+        for entry in request.entries.iter().filter(|entry| entry.missing != 0) {
+            let relay_entries = relays
+                .iter()
+                .filter_map(|relay| relay.find_entry(entry.region));
+            let relayed = relay_entries.fold(0, |cells, (_, relay)| cells | relay.held);
+            lag_cell_count += (entry.missing & relayed).count_ones();
+            node = node.or_else(|| {
+                let replicas = state.get_version(key).get_replicas(entry.region).iter();
+                replicas
+                    .filter(|replica| replica.intact & entry.missing & !relayed != 0)
+                    .filter_map(|replica| state.peers.get(replica.holder))
+                    .find_map(|holder| holder.node.filter(|_| is_saturated(holder.id)))
+            });
+        }
+        let lag_bytes = f64::from(lag_cell_count) * request.shape.cell_bytes;
+        let id = node.filter(|_| lag_bytes <= MAX_RELAY_LAG_S * wire_bytes_per_s)?;
+        let name = String::new();
+        Some(Bottleneck::Node { id, name })
     }
 
     fn iter_assigned_sources(&self, key: PeerKey) -> impl Iterator<Item = PeerKey> {

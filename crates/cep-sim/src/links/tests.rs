@@ -132,6 +132,29 @@ fn the_leader_names_the_limiting_resource() {
 }
 
 #[test]
+fn workers_that_keep_up_with_their_relays_are_limited_by_the_node() {
+    let wholes = vec![json!([[0, 8 * MB]]); 12];
+    let mut workload = build_workload(&wholes[..1], &wholes, json!([]));
+    workload.holders[0].upload_bytes_per_s = (MB / 4).try_into().unwrap();
+    let count_blames = |workload: &Workload| {
+        let counts = run(workload, vec![0]).bottleneck_counts;
+        let blames = counts
+            .into_iter()
+            .find(|(reason, _)| reason.contains("the worker's disk"));
+        blames.map_or(0, |(_, count)| count)
+    };
+    for worker in &mut workload.workers[6..] {
+        worker.download_bytes_per_s = (MB * 3 / 10).try_into().unwrap();
+        worker.start = Duration::from_secs(3);
+    }
+    let blame_count = count_blames(&workload);
+    assert!(blame_count < 5, "{blame_count}");
+
+    workload.workers[0].download_bytes_per_s = (MB / 10).try_into().unwrap();
+    assert!(count_blames(&workload) >= 10);
+}
+
+#[test]
 fn saturated_rack_is_never_blamed_on_its_workers() {
     let quarters = [0, 2, 4, 6].map(|offset| json!([[offset * MB, 2 * MB]]));
     let mut workload = build_workload(&quarters, &quarters, json!([]));
