@@ -5,6 +5,9 @@
 
 import hashlib
 import os
+import uuid
+import weakref
+from collections import OrderedDict
 from collections.abc import Hashable, Iterable, Mapping
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -14,7 +17,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.backends import BackendArray, CachingFileManager
+from xarray.backends import BackendArray
 from xarray.core import indexing
 
 from cep._arguments import PathArgument, convert_patterns, expand_path, is_latest, split_url
@@ -37,6 +40,9 @@ from cep.client import Client, Download
 from cep.dataset import expand_urls, list_names, list_urls
 from cep.errors import InvalidRequestError, VersionRemovedError
 from cep.filesystem import CepFileSystem, get_shared_filesystem
+
+# Each open output has a descriptor. Beyond this count, the least recently read one is opened again.
+_MAX_OPEN_COUNT = 128
 
 
 def download_dataset(
@@ -188,29 +194,24 @@ def open_output(path: PathArgument) -> xr.Dataset:
     turns them into dask arrays.
     """
     path = expand_path(path)
-    manager = CachingFileManager(
-        _Output, path, _hash_description(path), mode="r", lock=ProcessLock()
-    )
-    with manager.acquire_context() as output:
-        dataset: xr.Dataset = output.subset.copy(deep=False)
-        for name in output.requests:
-            variable = dataset.variables[name]
-            array = _OutputArray(manager, name, variable.shape, variable.dtype)
-            # The same wrappers as in `xarray.open_dataset`, which keep assigned values.
-            lazy_array: Any = LazyArray(array)
-            writable_array = indexing.CopyOnWriteArray(lazy_array)
-            variable.data = indexing.MemoryCachedArray(writable_array)  # type: ignore[no-untyped-call]
-    dataset.set_close(manager.close)
+    handle = _get_handle(path, _hash_description(path), uuid.uuid4().hex)
+    output = handle.open()
+    dataset: xr.Dataset = output.subset.copy(deep=False)
+    for name in output.requests:
+        variable = dataset.variables[name]
+        array = _OutputArray(handle, name, variable.shape, variable.dtype)
+        # The same wrappers as in `xarray.open_dataset`, which keep assigned values.
+        lazy_array: Any = LazyArray(array)
+        writable_array = indexing.CopyOnWriteArray(lazy_array)
+        variable.data = indexing.MemoryCachedArray(writable_array)  # type: ignore[no-untyped-call]
+    dataset.set_close(handle.close)
     return dataset
 
 
 class _Output(ExitStack):
-    """An open download. `description_hash` tells whether another one has replaced it.
+    """An open download. `description_hash` tells whether another one has replaced it."""
 
-    An unpickled `CachingFileManager` always passes a `mode`.
-    """
-
-    def __init__(self, path: str, description_hash: bytes, mode: str) -> None:
+    def __init__(self, path: str, description_hash: bytes) -> None:
         super().__init__()
         if _hash_description(path) != description_hash:
             raise InvalidRequestError(f"{path} has been replaced since it was opened")
@@ -226,22 +227,60 @@ class _Output(ExitStack):
         self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)
 
 
+class _OutputHandle:
+    """Opens an output on demand. Its unpickled copies in one process are the same object.
+
+    xarray's `CachingFileManager` takes global locks, which a forked process can inherit as held.
+    """
+
+    def __init__(self, path: str, description_hash: bytes, key: str) -> None:
+        self._path, self._description_hash, self._key = path, description_hash, key
+        self._lock = ProcessLock()
+        weakref.finalize(self, _OPEN_OUTPUTS.pop, key, None)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _get_handle, (self._path, self._description_hash, self._key)
+
+    def open(self) -> _Output:
+        with self._lock:
+            output = _OPEN_OUTPUTS.get(self._key) or _Output(self._path, self._description_hash)
+            _OPEN_OUTPUTS[self._key] = output
+        # Another thread may have removed the entry. An evicted output ends with its last read.
+        with suppress(KeyError):
+            _OPEN_OUTPUTS.move_to_end(self._key)
+            while len(_OPEN_OUTPUTS) > _MAX_OPEN_COUNT:
+                _OPEN_OUTPUTS.popitem(last=False)
+        return output
+
+    def close(self) -> None:
+        if (output := _OPEN_OUTPUTS.pop(self._key, None)) is not None:
+            output.close()
+
+
+_OPEN_OUTPUTS: OrderedDict[str, _Output] = OrderedDict()
+_HANDLES: weakref.WeakValueDictionary[str, _OutputHandle] = weakref.WeakValueDictionary()
+
+
+def _get_handle(path: str, description_hash: bytes, key: str) -> _OutputHandle:
+    return _HANDLES.get(key) or _HANDLES.setdefault(key, _OutputHandle(path, description_hash, key))
+
+
 class _OutputArray(BackendArray):
-    """A variable of an output, which `manager` opens again in another process."""
+    """A variable of an output, which `handle` opens again in another process."""
 
     def __init__(
         self,
-        manager: "CachingFileManager[_Output]",
+        handle: _OutputHandle,
         name: Hashable,
         shape: tuple[int, ...],
         dtype: np.dtype[Any],
     ) -> None:
-        self._manager, self._name = manager, name
+        self._handle, self._name = handle, name
         self.shape, self.dtype = shape, dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> NDArray[Any]:
-        with self._manager.acquire_context() as output:
-            return SelectedArray(*output.requests[self._name])[key]
+        output = self._handle.open()
+        return SelectedArray(*output.requests[self._name])[key]
 
 
 def _hash_description(path: str) -> bytes:
