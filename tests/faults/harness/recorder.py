@@ -20,6 +20,7 @@ from pathlib import Path
 BINARY = Path(os.environ.get("CEP_BINARY", "target/release/cep")).resolve()
 BRIDGE_ADDRESS = "10.88.0.1"
 MIB = 1 << 20
+FIRST_CORE_INDEX = random.SystemRandom().randrange(1 << 16)
 
 
 def generate_bytes(length, seed=0):
@@ -52,9 +53,12 @@ def run_shell(script, prefix=()):
 
 
 def pin_to_cores(*indexes):
-    """Return a command prefix that confines a process to these indexes of the allowed cores."""
+    """Return a command prefix that confines a process to these indexes of the allowed cores.
+
+    The indexes start at a random core for each script, or all concurrent scripts would share the same few cores.
+    """
     cores = sorted(os.sched_getaffinity(0))
-    return ["taskset", "-c", ",".join(str(cores[index]) for index in indexes)]
+    return ["taskset", "-c", ",".join(str(cores[(FIRST_CORE_INDEX + index) % len(cores)]) for index in indexes)]
 
 
 class Host:
