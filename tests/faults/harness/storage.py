@@ -124,9 +124,16 @@ class StorageCluster(recorder.Cluster):
                 shutil.copytree(self.directory / f"{name}.{label}", self.directory / name)
         self.start_schedulers()
 
-    def start_command(self, *arguments):
-        command = [str(x) for x in (recorder.BINARY, "--config", self.config, *arguments)]
+    def start_command(self, *arguments, prefix=()):
+        command = [str(x) for x in (*prefix, recorder.BINARY, "--config", self.config, *arguments)]
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+    def start_hashing_publisher(self, node_name, *arguments):
+        """Start the command `arguments`, and return once it hashes. With one thread, 1 GiB takes it about 0.5 s."""
+        publisher = self.start_command(*arguments, prefix=["env", "RAYON_NUM_THREADS=1"])
+        while not any((self.directory / node_name).glob("incoming/*.hashes")):
+            assert publisher.poll() is None, "the publisher has ended too early"
+        return publisher
 
 
 def start_cluster(*node_names, scheduler_count=3):

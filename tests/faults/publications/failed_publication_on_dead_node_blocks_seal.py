@@ -14,9 +14,7 @@ cluster = start_cluster("first", "second")
 path = cluster.directory / "a"
 with open(path, "wb") as file:
     file.truncate(1 << 30)
-publisher = cluster.start_command("publish", "ocean@v1", path, "--node", cluster.directory / "first")
-while not list(cluster.directory.glob("first/incoming/*.hashes")):
-    assert publisher.poll() is None, "the publisher has ended too early"
+publisher = cluster.start_hashing_publisher("first", "publish", "ocean@v1", path, "--node", cluster.directory / "first")
 cluster.kill_server("first")
 assert publisher.wait() != 0, "the publication has succeeded"
 cluster.publish_path("ocean@v1", path, "second")

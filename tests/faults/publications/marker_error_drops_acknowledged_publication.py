@@ -23,9 +23,7 @@ arguments = ["publish", "ocean@v1", source, "--node", node_directory, "--part", 
 cluster.run_command(*arguments)
 with open(source / "b", "wb") as file:
     file.truncate(1 << 30)
-publisher = cluster.start_command(*arguments)
-while not list(node_directory.glob("incoming/*.hashes")):
-    assert publisher.poll() is None, "the publisher has ended before the copy"
+publisher = cluster.start_hashing_publisher("holder", *arguments)
 publisher.send_signal(signal.SIGSTOP)  # Makes the copy atomic, like a snapshot.
 shutil.copytree(node_directory, backup)
 publisher.send_signal(signal.SIGCONT)

@@ -15,9 +15,7 @@ node_directory = cluster.directory / "holder"
 with open(cluster.directory / "thetao", "wb") as file:
     file.truncate(4 << 30)
 (cluster.directory / "so").write_bytes(b"so")
-publisher = cluster.start_command("publish", "ocean@v1", cluster.directory / "thetao", "--node", node_directory)
-while not list(node_directory.glob("incoming/*.hashes")):
-    assert publisher.poll() is None, "the publisher has ended too early"
+publisher = cluster.start_hashing_publisher("holder", "publish", "ocean@v1", cluster.directory / "thetao", "--node", node_directory)
 publisher.kill()
 publisher.wait()
 cluster.publish_path("ocean@v1", cluster.directory / "so", "holder", *([] if IS_CONTROL else ["--part", "0/1"]))

@@ -24,9 +24,7 @@ with open(source / "b", "wb") as file:
     file.truncate(1 << 30)
 if IS_CONTROL:
     shutil.copytree(node_directory, backup)
-publisher = cluster.start_command(*arguments)
-while not list(node_directory.glob("incoming/*.hashes")):
-    assert publisher.poll() is None, "the publisher has ended before the copy"
+publisher = cluster.start_hashing_publisher("holder", *arguments)
 if not IS_CONTROL:
     publisher.send_signal(signal.SIGSTOP)  # Makes the copy atomic, like a snapshot.
     shutil.copytree(node_directory, backup)
