@@ -65,7 +65,13 @@ impl Worker {
         }
     }
 
-    /// Runs the periodic check if it is due. The driver then executes the actions of `monitor`.
+    /// Omits the periodic check that is due, for a driver that has stopped the worker.
+    pub fn skip_check(&mut self, now: Duration) {
+        self.checked_at = now;
+    }
+
+    /// Runs the periodic check if it is due. All calls need the same `monitor`, whose clock the worker uses.
+    /// The driver then executes the actions of `monitor`.
     pub fn check_holders(&mut self, now: Duration, monitor: &mut HolderMonitor) {
         let Some(delay) = now.checked_sub(self.get_next_check()) else {
             return;

@@ -3,19 +3,23 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cep_core::monitor::ACKNOWLEDGEMENT_TIMEOUT;
-use cep_layout::NodeId;
+use cep_core::monitor::{ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL};
+use cep_layout::{
+    FileRecord, NodeId, RequestLayout, SegmentRecord, Selection, SelectionItem, VersionInfo,
+};
 use cep_messages::pull::{
     BlockHeader, BlockOutcome, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_LEAF_COUNT, ProbeReply,
     ToSource,
 };
 use cep_proof::Anchors;
+use cep_store::worker::WorkerStore;
 use cep_transport::credentials::{Authority, DEFAULT_VALIDITY};
 use cep_transport::{Connection, Endpoint, Role, answer_ping};
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
 use super::*;
+use crate::pull::Receiver;
 
 const NODE: NodeId = NodeId(7);
 /// Below the timeout of unused connections.
@@ -378,4 +382,51 @@ async fn pool_is_shared_by_one_credential_and_closes_with_its_last_handle() {
     drop(fixture.pool);
 
     assert_eq!(read_request(&mut connection).await, None);
+}
+
+#[tokio::test]
+async fn stopped_receiver_outlasts_its_next_check() {
+    let version = VersionInfo {
+        lineage: Default::default(),
+        id: VersionId(1),
+        name: "ocean@v1".parse().unwrap(),
+        digest: [0; 32],
+        cell_shift: 20,
+        file_count: 1,
+        byte_count: 1000,
+    };
+    let segment = SegmentRecord {
+        id: 0,
+        file: 0,
+        extent: (0..1000).into(),
+        root: [0; 32],
+        first_cell: 0,
+        holders: vec![NODE],
+    };
+    let file = FileRecord {
+        id: 0,
+        name: "a".into(),
+        length: 1000,
+    };
+    let selection = Selection::new([SelectionItem::new(0, None)]).unwrap();
+    let layout = RequestLayout::new(version, selection, vec![file], vec![segment]);
+    let (layout, fixture) = (Arc::new(layout.unwrap()), Fixture::new().await);
+    let (receiver, _events) = Receiver::new(
+        layout.clone(),
+        Arc::new(WorkerStore::in_memory(layout)),
+        fixture.pool.clone(),
+        Handle::current(),
+        None,
+        Default::default(),
+        Duration::ZERO,
+    );
+    sleep(2 * CHECK_INTERVAL).await;
+    receiver.update(|_, _| {});
+
+    receiver.stop();
+    sleep(2 * CHECK_INTERVAL).await;
+    let mut updated_at = Duration::ZERO;
+    receiver.update(|_, now| updated_at = now);
+
+    receiver.update(|worker, _| assert!(worker.get_next_check() > updated_at));
 }

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cep_core::monitor::HolderMonitor;
 use cep_core::worker::{Action, RelayState, Worker};
 use cep_layout::{RequestLayout, VersionId};
 use cep_messages::dispatch::{Rank, WorkerReport};
@@ -202,9 +201,7 @@ impl Receiver {
         if now >= state.worker.get_next_check() {
             // A stopped receiver asks no holder for evidence.
             match state.is_stopped {
-                true => state
-                    .worker
-                    .check_holders(now, &mut HolderMonitor::default()),
+                true => state.worker.skip_check(now),
                 false => (self.pool)
                     .update_monitor(|monitor, _| state.worker.check_holders(now, monitor)),
             }
