@@ -89,7 +89,7 @@ impl RangeServer {
         self.state.cache.get_or_init(|| cache);
     }
 
-    /// Returns the holder's [`ProbeReply::absence_revision`].
+    /// Returns the holder's [`ProbeReply::absence_revision`](cep_messages::pull::ProbeReply::absence_revision).
     pub fn get_absence_revision(&self) -> Option<u32> {
         self.state.get_absence_revision()
     }

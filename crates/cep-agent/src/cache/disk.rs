@@ -46,7 +46,7 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// Fails if the directory is unusable. The caller passes the second result to [`Cache::write_blocks`].
+    /// Fails if the directory is unusable. The caller passes the second result to [`Cache::write_blocks`](super::Cache::write_blocks).
     pub fn open(options: DiskOptions) -> io::Result<(Self, mpsc::Receiver<Arc<Block>>)> {
         let directory = options.directory;
         std::fs::create_dir_all(&directory)?;

@@ -7,7 +7,7 @@ use cep_session::{Error, PeerOptions};
 use super::StreamOptions;
 use super::query::Query;
 
-/// The parameters of a [`Transfer`].
+/// The parameters of a [`Transfer`](super::Transfer).
 #[derive(Clone, Debug)]
 pub struct GetRequest {
     pub query: Query,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 pub(super) struct VersionLocks {
     /// Publications share a version's lock. A seal holds it exclusively.
     pub(super) locks: Mutex<BTreeMap<VersionName, Weak<RwLock<()>>>>,
-    /// When the last call of each seal has ended, by its term. Kept for [`FAILOVER_TIMEOUT`].
+    /// When the last call of each seal has ended, by its term. Kept for `exclusion::FAILOVER_TIMEOUT`.
     pub(super) call_end_times: Mutex<BTreeMap<(u64, SealId), Instant>>,
 }
 

@@ -49,7 +49,7 @@ pub struct Cluster {
     pub(super) has_quorum: bool,
     /// Whether the newest leader continues when the quorum returns.
     pub(super) keeps_term: bool,
-    /// The state before the latest entry, for [`InjectedBug::AcknowledgeBeforeCommit`].
+    /// The state before the latest entry, for [`InjectedBug::AcknowledgeBeforeCommit`](super::options::InjectedBug::AcknowledgeBeforeCommit).
     pub(super) previous_state: Option<ClusterState>,
 }
 

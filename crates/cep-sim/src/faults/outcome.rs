@@ -15,7 +15,7 @@ pub enum Promise {
     /// A range whose holders are all unreachable is reported within 30 s.
     BoundedSilence,
     /// No range is reported as unavailable while it has a reachable, intact holder. In an
-    /// [`Overload`] scenario, no request ends with such a report.
+    /// [`Overload`](super::options::Overload) scenario, no request ends with such a report.
     NoFalseUnavailability,
     /// No durable leaf is pulled again.
     NoResend,
@@ -74,7 +74,7 @@ pub enum Counter {
     /// The times that a stream has discarded consumed leaves.
     WindowSteps,
     Handshakes,
-    /// Periodic checks that found a report in an [`Overload`] scenario.
+    /// Periodic checks that found a report in an [`Overload`](super::options::Overload) scenario.
     OverloadReports,
     /// The virtual duration of the run.
     Seconds,

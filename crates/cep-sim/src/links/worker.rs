@@ -1,4 +1,4 @@
-//! The driver of the real [`Worker`], for a worker or a stage.
+//! The driver of the real [`Worker`](cep_core::worker::Worker), for a worker or a stage.
 
 use std::net::SocketAddr;
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use cep_layout::{Lineage, SegmentId, VersionId, VersionInfo};
 
-/// The file with the [`ChainEnd`] of an open child.
+/// The file with the [`ChainEnd`](cep_messages::publication::ChainEnd) of an open child.
 pub(super) const CHAIN_FILE_NAME: &str = "chain";
 
 /// The node's layers, other than roots, by their chains and first segments. They do not overlap.

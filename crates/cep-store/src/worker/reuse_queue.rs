@@ -15,7 +15,7 @@ pub(super) struct Comparison {
     pub(super) equal_spans: RangeSet,
     /// The hashes of the new tree that prove the equal subtrees.
     pub(super) verified_hashes: HashMap<Node, Hash>,
-    /// The hashes of the earlier bytes in the shape of the new tree, from [`BLOCK_LEVEL`] up.
+    /// The hashes of the earlier bytes in the shape of the new tree, from `BLOCK_LEVEL` up.
     pub(super) earlier_hashes: HashMap<Node, Hash>,
 }
 

@@ -7,7 +7,7 @@
 //! still in that core's cache, and no thread has to wake.
 //!
 //! - No task waits for its job: the task is back in the queue before the job starts.
-//! - A job that lasts for [`BLOCKED_JOB_DURATION`] is *blocked*. The supervisor then replaces its
+//! - A job that lasts for [`BLOCKED_JOB_DURATION`](threads::BLOCKED_JOB_DURATION) is *blocked*. The supervisor then replaces its
 //!   thread, and no further job of that [`JobQueue`] starts until it returns.
 //! - At the thread limit, the supervisor itself runs the tasks and the jobs that cannot block.
 //!

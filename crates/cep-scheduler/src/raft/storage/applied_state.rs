@@ -68,7 +68,7 @@ impl AppliedState {
         }))
     }
 
-    /// `command` is the result of [`decode_command`] for `entry`.
+    /// `command` is the result of `decode_command` for `entry`.
     pub(super) fn apply(
         &mut self,
         entry: Entry,

@@ -1,4 +1,4 @@
-//! Applies committed entries to the in-memory [`ClusterState`], and builds and installs snapshots.
+//! Applies committed entries to the in-memory `ClusterState`, and builds and installs snapshots.
 //!
 //! All of that runs on blocking threads, so that it never delays a heartbeat.
 
