@@ -19,4 +19,5 @@ would make the order depend on where each replica's snapshot ends, so all old se
 
 **Reruns.** The stored key of a request is a hash of the query as it was spelled and of the resolved name. A rerun of the same command thus finds its unfinished
 version without a leader, while an unfinished `NAME@v1` does not capture a later `NAME@latest`. A removed version is dropped, or a mirror could never
-advance again. `--skip-bytes` refuses the alias, since a stream has no state that could name its version.
+advance again. At first a rerun asked about the removal for up to 3 s. If an election or a paused agent took longer, it kept the version, and exited with 2.
+It now resolves the alias again when the request itself is refused for a removal, which needs no timer. `--skip-bytes` refuses the alias, since a stream has no state that could name its version.

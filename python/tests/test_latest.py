@@ -1,6 +1,8 @@
 """The alias `NAME@latest` in the client, in the filesystem and in datasets."""
 
 import pickle
+import subprocess
+import sys
 import uuid
 from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
@@ -10,7 +12,7 @@ import fsspec
 import numpy as np
 import pytest
 import xarray as xr
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, run_command
 
 import cep
 
@@ -54,6 +56,21 @@ def test_a_download_updates_its_output(name: str, seal_version: Sealer, tmp_path
         seal_version(label, content)
         assert cep.Client().download(f"{name}@latest", tmp_path / "out", update=True) == expected
         assert (tmp_path / "out/a").read_bytes() == content
+
+
+def test_an_unfinished_download_drops_its_removed_version(
+    name: str, seal_version: Sealer, tmp_path: Path
+) -> None:
+    first_version, output = seal_version("1", bytes(4 << 20)), tmp_path / "out"
+    command = [sys.executable, "-m", "cep", "get", f"{name}@latest", f"--output={output}"]
+    command += ["--download-limit=1kB", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout and any("acknowledged" in line for line in process.stdout)
+        process.kill()
+    second_version = seal_version("2", b"second")
+    run_command("rm", first_version)
+    assert cep.Client().download(f"{name}@latest", output, update=True).version == second_version
+    assert (output / "a").read_bytes() == b"second"
 
 
 def test_an_open_file_and_a_listing_keep_their_version(

@@ -1,16 +1,12 @@
 //! Turns `NAME@latest` into one version for the whole life of a request.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use cep_layout::{Hash, VersionName};
 use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::read_unfinished_request;
 
 use super::{Destination, Query};
-
-/// How long a rerun waits for a leader to tell whether its version has been removed.
-const REMOVAL_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Identifies the stored request of a query that the user has spelled with `NAME@latest`.
 #[derive(Clone, Copy, Debug)]
@@ -19,9 +15,10 @@ pub struct AliasKey(pub(super) Hash);
 impl Query {
     /// Replaces `NAME@latest` by the name of a version, and does nothing for any other name.
     ///
-    /// If the same query has an unfinished request at `output`, that keeps its version, unless the
-    /// version has been removed. Otherwise the leader resolves the alias. Pass the result to
+    /// If the same query has an unfinished request at `output`, that keeps its version. Otherwise
+    /// the leader resolves the alias. Pass the result to
     /// [`Transfer::start_checked`](super::Transfer::start_checked), which stores it for a rerun.
+    /// If the version then turns out to be removed, resolve the alias again without `output`.
     pub async fn resolve_latest(
         &mut self,
         client: &SchedulerClient,
@@ -38,8 +35,8 @@ impl Query {
         // The output's disk may be blocked.
         let unfinished = cep_transport::run_on_thread("cep-state", find_unfinished).await;
         let version = match unfinished.map_err(Error::other)? {
-            Some(version) if !is_removed(client, &version).await => version,
-            _ => catalog::resolve_latest(client, &self.version).await?,
+            Some(version) => version,
+            None => catalog::resolve_latest(client, &self.version).await?,
         };
         let key = self.compute_alias_key(client, titles, &version);
         self.version = version;
@@ -93,10 +90,4 @@ impl Destination {
             Self::Memory | Self::Stream(_) => None,
         }
     }
-}
-
-async fn is_removed(client: &SchedulerClient, version: &VersionName) -> bool {
-    let lookup = catalog::resolve(client, version, &[]);
-    let result = tokio::time::timeout(REMOVAL_CHECK_TIMEOUT, lookup).await;
-    matches!(result, Ok(Err(error)) if error.is_version_removed)
 }

@@ -88,25 +88,30 @@ pub(super) async fn start(
 ) -> Result<Option<Started>, Error> {
     let endpoint = client.endpoint().clone();
     let startup_client = client.limit_total_wait(wait.get_waited());
-    let (mut request, mut alias_key) = (Cow::Borrowed(request), prior_wait.alias_key);
-    if request.query.version.is_latest() && alias_key.is_none() {
-        request.destination.check_alias(&request.query.version)?;
-        let output = request.destination.get_path().cloned();
-        let query = &mut request.to_mut().query;
-        let lookup = query.resolve_latest(&startup_client, &prior_wait.titles, output);
-        alias_key = wait.wait_for_call(lookup).await?;
-    }
-    let request = &*request;
-    let (query, store, has_leader) = match open_store(
-        &startup_client,
-        &endpoint.identity().name,
-        request,
-        (&prior_wait.titles, alias_key),
-        wait,
-        store_cell.cancellation.clone(),
-    )
-    .await?
-    {
+    let is_alias = request.query.version.is_latest() && prior_wait.alias_key.is_none();
+    let mut resumed_output = request.destination.get_path().filter(|_| is_alias);
+    let opened = loop {
+        let (mut request, mut alias_key) = (Cow::Borrowed(request), prior_wait.alias_key);
+        if is_alias {
+            request.destination.check_alias(&request.query.version)?;
+            let (query, output) = (&mut request.to_mut().query, resumed_output.cloned());
+            let lookup = query.resolve_latest(&startup_client, &prior_wait.titles, output);
+            alias_key = wait.wait_for_call(lookup).await?;
+        }
+        let opened = open_store(
+            &startup_client,
+            &endpoint.identity().name,
+            &request,
+            (&prior_wait.titles, alias_key),
+            wait,
+            store_cell.cancellation.clone(),
+        );
+        match opened.await {
+            Err(error) if error.is_version_removed && resumed_output.take().is_some() => {}
+            result => break result?,
+        }
+    };
+    let (query, store, has_leader) = match opened {
         Opened::Store(query, store) => (query, store, true),
         Opened::ResumedOffline(query, store) => (query, store, false),
         Opened::VerifiedOffline(started) => return Ok(Some(*started)),

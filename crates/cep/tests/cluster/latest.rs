@@ -1,6 +1,7 @@
 //! The alias `NAME@latest`.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -87,4 +88,31 @@ fn only_an_unfinished_request_of_the_alias_keeps_its_version() {
     cluster.cep("rm ocean@v1").expect_success();
     assert_eq!(get("--output removed --overwrite")["version"], "ocean@v2");
     assert_eq!(fs::read(cluster.get_path("removed")).unwrap(), b"new");
+}
+
+#[test]
+fn rerun_drops_a_removed_version_although_the_leader_answers_late() {
+    let cluster = Cluster::start_with("--schedulers 1 --nodes 1");
+    seal_file(&cluster, "ocean@v1", &generate_bytes(1, 4 << 20));
+    let get = "get ocean@latest --output mirror --update --json";
+    let mut worker = cluster.cep(&format!("{get} --download-limit 1KB")).spawn();
+    worker.wait_for_acknowledgement();
+    worker.send_signal(Signal::KILL);
+    worker.wait();
+    // With this file, a rerun that has no leader for 8 s would resume from the holders.
+    let _ = fs::remove_file(cluster.get_path("mirror.cep/holders"));
+    seal_file(&cluster, "ocean@v2", b"new");
+    cluster.cep("rm ocean@v1").expect_success();
+
+    cluster.send_signal("scheduler-0", Signal::STOP);
+    let summary = thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(4));
+            cluster.send_signal("scheduler-0", Signal::CONT);
+        });
+        cluster.cep(get).expect_success().parse_last_line()
+    });
+
+    assert_eq!(summary["version"], "ocean@v2");
+    assert_content(&cluster.get_path("mirror"), b"new");
 }

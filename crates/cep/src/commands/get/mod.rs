@@ -16,8 +16,8 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use cep_layout::VersionName;
 use cep_peer::{
-    Error, ErrorKind, GetRequest, SchedulerClient, StreamReader, Summary, Transfer, TransferEvent,
-    catalog,
+    AliasKey, Config, Error, ErrorKind, GetRequest, PeerOptions, Query, SchedulerClient,
+    StreamReader, Summary, Transfer, TransferEvent, catalog,
 };
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -190,7 +190,7 @@ async fn download(
     // The file may be a pipe, or on a blocked disk.
     let config = config.clone();
     let config = runtime.spawn_blocking(move || config.load()).await??;
-    let (mut query, mut titles) = arguments.load_query().await?;
+    let (query, mut titles) = arguments.load_query().await?;
     titles::retain_possible_paths(&mut titles);
     if arguments.batch.wait_for_version {
         let client = SchedulerClient::for_task(&config, &peer)?;
@@ -207,40 +207,61 @@ async fn download(
         };
         wait_for_version(&client, &query.version, reporter, is_resumable).await?;
     }
-    let mut alias_key = None;
-    if query.version.is_latest() {
-        let output = arguments
-            .output
-            .clone()
-            .filter(|_| !arguments.batch.dry_run);
-        if let Some(output) = output.clone() {
-            arguments
-                .build_destination(output)
-                .check_alias(&query.version)?;
+    let output = (arguments.output.clone()).filter(|_| !arguments.batch.dry_run);
+    if let Some(output) = output.clone() {
+        let destination = arguments.build_destination(output);
+        destination.check_alias(&query.version)?;
+    }
+    let mut resumed_output = output.filter(|_| query.version.is_latest() && !arguments.is_stream());
+    loop {
+        let (mut query, mut alias_key) = (query.clone(), None);
+        if query.version.is_latest() {
+            let client = SchedulerClient::for_task(&config, &peer)?;
+            let (alias, output) = (query.version.clone(), resumed_output.clone());
+            alias_key = query.resolve_latest(&client, &titles, output).await?;
+            if !arguments.json {
+                reporter.print_notice(format_args!("{alias} is {}", query.version));
+            }
         }
-        let client = SchedulerClient::for_task(&config, &peer)?;
-        let (alias, output) = (
-            query.version.clone(),
-            output.filter(|_| !arguments.is_stream()),
-        );
-        alias_key = query.resolve_latest(&client, &titles, output).await?;
-        if !arguments.json {
-            reporter.print_notice(format_args!("{alias} is {}", query.version));
+        let request = (query, titles.clone(), alias_key, peer.clone());
+        let result = run_query(arguments, &config, request, &runtime, reporter, transfer).await;
+        if !is_refused_as_removed(&result) || resumed_output.take().is_none() {
+            return result;
         }
     }
-    globs::expand_globs(&config, &mut query, &titles, arguments.output.clone()).await?;
-    titles::check_titles(&config, arguments, &query, &mut titles).await?;
+}
+
+/// Returns whether a request has ended before it was valid, because its version was removed.
+fn is_refused_as_removed(result: &Result<Summary>) -> bool {
+    let error = match result {
+        Ok(summary) => (summary.error.as_ref()).filter(|_| summary.request_id.is_none()),
+        Err(error) => error.downcast_ref(),
+    };
+    error.is_some_and(|error| error.is_version_removed)
+}
+
+/// The part of [`download`] that follows the resolution of `NAME@latest`.
+async fn run_query(
+    arguments: &Arguments,
+    config: &Config,
+    (mut query, mut titles, alias_key, peer): (Query, Vec<String>, Option<AliasKey>, PeerOptions),
+    runtime: &Handle,
+    reporter: &Reporter,
+    transfer: &mut Option<Transfer>,
+) -> Result<Summary> {
+    globs::expand_globs(config, &mut query, &titles, arguments.output.clone()).await?;
+    titles::check_titles(config, arguments, &query, &mut titles).await?;
     let Some(output) = arguments
         .output
         .clone()
         .filter(|_| !arguments.batch.dry_run)
     else {
-        return Ok(dry_run::assess_query(&config, &query).await?);
+        return Ok(dry_run::assess_query(config, &query).await?);
     };
     let transfer = transfer.insert({
         let _guard = runtime.enter();
         Transfer::start_checked(
-            &config,
+            config,
             GetRequest {
                 query,
                 destination: arguments.build_destination(output),
