@@ -68,11 +68,12 @@ impl StateFixture {
                 index: 0,
                 bytes,
             },
-            CatalogCommand::CommitSeal {
+            CatalogCommand::CommitSealWithTime {
                 version,
                 attempt: TaskId::default(),
                 revision: version.0,
                 digest,
+                time: self.time,
             },
         ] {
             self.apply(Command::Catalog(command)).unwrap();

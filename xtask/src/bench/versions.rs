@@ -169,7 +169,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         let mut draft = OverviewDraft::new(&log.0, &OriginTable::default(), "");
         let observation = draft.prepare_observation()(&leader, NOW);
         draft.add_observation(observation, &mut cache).run();
-        Ok(draft.complete(Duration::MAX))
+        Ok(draft.complete(Duration::MAX, 0))
     };
     measure_step("first status", &mut get_status)?;
     let overview = measure_step("second status", get_status)?;

@@ -9,6 +9,7 @@ use cep_layout::{
 use cep_messages::catalog::{
     DirectoryPage, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution, VersionSummary,
 };
+use cep_messages::log::UnixSeconds;
 use cep_messages::session::CallError;
 
 use super::view::Files;
@@ -39,11 +40,16 @@ impl Catalog {
                 node_count: sealed.map_or(open_node_count, |sealed| {
                     sealed.placement.list_holders().len()
                 }),
-                sealed_at: self.seal_order.get_time(version),
+                sealed_at: self.get_seal_time(version),
                 is_latest: self.find_latest_id(name.get_dataset()) == Some(version),
             }
         });
         summaries.collect()
+    }
+
+    /// Returns when `version` was sealed, unless it is open, removed or from an earlier format.
+    pub fn get_seal_time(&self, version: VersionId) -> Option<UnixSeconds> {
+        self.seal_order.get_time(version)
     }
 
     /// Returns a page of the layers whose IDs follow `after`, or only of those that the version `used_by` uses.

@@ -26,6 +26,7 @@ use cep_messages::admin::{
     ATTACHMENT_PERIOD, Deficit, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
     MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
 };
+use cep_messages::log::UnixSeconds;
 use cep_messages::session::Subject;
 use itertools::Itertools;
 
@@ -48,6 +49,8 @@ pub struct OverviewDraft {
     overview: Overview,
     /// The record of each entry of `overview.versions`.
     sealed_versions: Vec<SealedVersion>,
+    /// The time of the seal of each of `sealed_versions`.
+    seal_times: Vec<Option<UnixSeconds>>,
     /// Those that the planner knows only as parts of a chain.
     chain_layers: BTreeSet<VersionId>,
     chains: BTreeMap<VersionId, ChainChildren>,
@@ -132,6 +135,9 @@ impl OverviewDraft {
             .filter(|&id| state.catalog.find_chain(id).is_some())
             .collect(),
             chains: list_chains(&state.catalog),
+            seal_times: (sealed_versions.iter())
+                .map(|sealed| state.catalog.get_seal_time(sealed.info.id))
+                .collect(),
             sealed_versions,
             active_requests,
             job_requests,
@@ -178,8 +184,9 @@ impl OverviewDraft {
     }
 
     /// Returns the overview. The copies that have yet to be counted stay unknown, and so does what a
-    /// leader that has served for only `leader_age` has yet to hear.
-    pub fn complete(self, leader_age: Duration) -> Overview {
+    /// leader that has served for only `leader_age` has yet to hear. The same holds for a version that was
+    /// sealed just before `now`, until its live holders have announced it.
+    pub fn complete(self, leader_age: Duration, now: UnixSeconds) -> Overview {
         let (mut overview, sealed_versions) = (self.overview, self.sealed_versions);
         let Some((observation, summaries)) = self.observation else {
             return overview;
@@ -211,7 +218,16 @@ impl OverviewDraft {
             request.progress = observation.progress.get(&request.id).cloned();
             request.location = find_location(Subject::Request(request.id));
         }
-        for (version, (summary, child_totals)) in overview.versions.iter_mut().zip(&summaries) {
+        let announcements = observation.list_announcements();
+        let is_new_seal = |time: UnixSeconds| now.abs_diff(time) < ATTACHMENT_PERIOD.as_secs();
+        let rows = overview.versions.iter_mut().zip(&summaries).enumerate();
+        for (index, (version, (summary, child_totals))) in rows {
+            if self.seal_times[index].is_some_and(is_new_seal)
+                && iter_unannounced(&sealed_versions[index], &announcements)
+                    .any(|node| announcements.contains_key(&node))
+            {
+                continue;
+            }
             let totals = match child_totals {
                 Some(totals) => totals.get().map(|totals| totals[&version.id]),
                 None => summary.get().map(|summary| summary.totals),

@@ -40,7 +40,7 @@ fn count_overview(
     draft
         .add_observation(observation, &mut CopyCache::default())
         .run();
-    draft.complete(leader_age)
+    draft.complete(leader_age, 0)
 }
 
 fn create_observation(live_holdings: Vec<(u64, Holdings)>) -> Observation {
@@ -136,10 +136,10 @@ fn counts_are_reused_only_while_announcements_and_placement_are_unchanged() {
         let (mut early, mut late) = (create_draft(), create_draft());
         let observe = || create_observation(Vec::clone(&live_holdings));
         let is_cached = early.add_observation(observe(), &mut cache).is_empty();
-        let availability = early.complete(ATTACHMENT_PERIOD).versions[0].availability;
+        let availability = early.complete(ATTACHMENT_PERIOD, 0).versions[0].availability;
         assert_eq!(availability.is_some(), is_cached);
         late.add_observation(observe(), &mut cache).run();
-        let availability = late.complete(ATTACHMENT_PERIOD).versions[0].availability;
+        let availability = late.complete(ATTACHMENT_PERIOD, 0).versions[0].availability;
         (
             is_cached,
             availability.unwrap().single_copy_bytes / SEGMENT_BYTES,
@@ -468,7 +468,7 @@ fn follower_lists_requests_in_order_of_registration_without_liveness() {
     }
     fixture.cancel(None, 8).unwrap();
     let overview =
-        OverviewDraft::new(&fixture.state, &OriginTable::default(), "").complete(Duration::ZERO);
+        OverviewDraft::new(&fixture.state, &OriginTable::default(), "").complete(Duration::ZERO, 0);
     let requests: Vec<_> = overview
         .oldest_requests
         .iter()
@@ -585,6 +585,25 @@ fn new_leader_reports_absent_nodes_and_their_copies_as_unknown() {
     let overview = create_overview_at(all_holdings, Duration::ZERO);
     let availability = overview.versions[0].availability.unwrap();
     assert_eq!(availability.unavailable_bytes, 0);
+}
+
+#[test]
+fn new_version_is_not_lost_before_its_live_holder_announces_it() {
+    let fixture = StateFixture::new();
+    let count_lost_bytes = |live_holdings, age: Duration| {
+        let mut draft = OverviewDraft::new(&fixture.state, &OriginTable::default(), "");
+        let observation = create_observation(live_holdings);
+        (draft.add_observation(observation, &mut CopyCache::default())).run();
+        let overview = draft.complete(ATTACHMENT_PERIOD, fixture.time + age.as_secs());
+        (overview.versions[0].availability).map(|availability| availability.unavailable_bytes)
+    };
+    let other_holdings = Holdings::new(VersionId(VERSION.0 + 1), RangeSet::new());
+    let unannounced = vec![(1, other_holdings), (2, create_holdings(2))];
+    assert_eq!(count_lost_bytes(unannounced.clone(), Duration::ZERO), None);
+    let lost = Some(SEGMENT_BYTES);
+    assert_eq!(count_lost_bytes(unannounced, ATTACHMENT_PERIOD), lost);
+    let with_dead_holder = vec![(2, create_holdings(2))];
+    assert_eq!(count_lost_bytes(with_dead_holder, Duration::ZERO), lost);
 }
 
 #[test]

@@ -16,7 +16,7 @@ use cep_messages::replication::NodeEntry;
 use cep_messages::session::{CallError, Subject};
 use cep_transport::{Identity, Role};
 
-use super::leader_thread::{describe_not_serving, propose_request_command};
+use super::leader_thread::{describe_not_serving, propose_request_command, read_wall_clock};
 use super::{Sessions, Shared};
 use crate::catalog::run_blocking;
 
@@ -103,7 +103,8 @@ impl Sessions {
             };
             let _ = tokio::time::timeout(timeout.saturating_sub(start.elapsed()), count).await;
         }
-        let mut overview = run_blocking(move || draft.complete(leader_age)).await;
+        let mut overview =
+            run_blocking(move || draft.complete(leader_age, read_wall_clock())).await;
         overview.repair = is_leader.then(|| *self.0.repair_status.lock());
         if is_leader {
             overview.copy_runs = self

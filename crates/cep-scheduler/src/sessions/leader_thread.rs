@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use cep_core::leader::{
     Inbox, Input, Leader, Output, PlannerSettings, RequestedSession, SessionId, StepBudget,
 };
-use cep_messages::log::{Command, CommandResult, RequestCommand};
+use cep_messages::log::{Command, CommandResult, RequestCommand, UnixSeconds};
 use cep_messages::session::{CallError, FromScheduler, Leadership};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -302,15 +302,17 @@ impl LeaderThread {
     }
 }
 
+pub(super) fn read_wall_clock() -> UnixSeconds {
+    let elapsed = SystemTime::UNIX_EPOCH.elapsed();
+    elapsed.unwrap_or_default().as_secs()
+}
+
 /// Commits `command` with the current wall clock time.
 pub(super) async fn propose_request_command(
     raft: &RaftHandle,
     command: RequestCommand,
 ) -> CommandResult {
-    let time = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_secs();
+    let time = read_wall_clock();
     let age = raft.get_leader_age();
     raft.propose(Command::RequestWithAge { time, age, command })
         .await
