@@ -15,7 +15,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, NoReturn, cast
 
 from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
@@ -235,7 +235,9 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         return await super()._expand_path(path, *arguments, **options)
 
     async def _find_type(self, path: str) -> str | None:
-        return (await self._info(path))["type"] if await self._exists(path) else None
+        with suppress(FileNotFoundError):
+            return cast(str, (await self._info(path))["type"])
+        return None
 
     # The inherited versions of the next four methods would report an outage as an absent path.
 

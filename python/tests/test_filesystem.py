@@ -9,6 +9,7 @@ import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 from unittest.mock import Mock
 
 import fsspec
@@ -167,6 +168,25 @@ def test_a_removed_version_is_not_an_absent_chunk(cluster: LocalCluster, cache: 
         with pytest.raises(cep.VersionNotFoundError) as raised:
             method(f"{version}/chunk")
         assert not isinstance(raised.value, FileNotFoundError)
+
+
+def test_isdir_does_not_raise_for_a_concurrent_removal(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    version, stat_path = cluster.publish_files({"a.nc": b"1"}), cep.CepFileSystem._stat_path_async
+    is_removed = False
+
+    async def remove_after_stat(filesystem: cep.CepFileSystem, path: str, **options: Any) -> Any:  # noqa: ANN401
+        nonlocal is_removed
+        info = await stat_path(filesystem, path, **options)
+        if not is_removed:
+            is_removed = True
+            run_command("rm", version)
+        return info
+
+    monkeypatch.setattr(cep.CepFileSystem, "_stat_path_async", remove_after_stat)
+    assert cluster.create_filesystem().isdir(version)
+    assert is_removed
 
 
 def test_a_missing_configuration_is_not_an_absent_path(
