@@ -147,9 +147,9 @@ class Run:
 
 
 class Cluster:
-    """Schedulers on the bridge address, with holders and workers on any host."""
+    """Schedulers on the bridge address or on `scheduler_hosts`, with holders and workers on any host."""
 
-    def __init__(self, scheduler_count=3, scheduler_prefix=()):
+    def __init__(self, scheduler_count=3, scheduler_prefix=(), scheduler_hosts=None, scheduler_options=()):
         self.directory = Path(tempfile.mkdtemp(prefix="cep-stress-"))
         self.commands, self.processes, self.runs = {}, {}, []
         self.selector = selectors.EpollSelector()
@@ -157,10 +157,12 @@ class Cluster:
         threading.Thread(target=self._record_events, daemon=True).start()
         self.config = self.directory / "config" / "publisher.toml"
         self.schedulers = [f"scheduler-{index}" for index in range(scheduler_count)]
-        options = [f"--scheduler={x}={BRIDGE_ADDRESS}:{7400 + i}" for i, x in enumerate(self.schedulers)]
+        addresses = [host.address for host in scheduler_hosts] if scheduler_hosts else [BRIDGE_ADDRESS] * scheduler_count
+        options = [f"--scheduler={x}={addresses[i]}:{7400 + i}" for i, x in enumerate(self.schedulers)]
         subprocess.run([BINARY, "init", self.config.parent, *options], check=True, capture_output=True)
-        for name in self.schedulers:
-            self._add_server("scheduler", name, scheduler_prefix, [])
+        for index, name in enumerate(self.schedulers):
+            host_prefix = scheduler_hosts[index].prefix if scheduler_hosts else []
+            self._add_server("scheduler", name, [*host_prefix, *scheduler_prefix], scheduler_options)
         wait_until(self.get_leader, "leader")
 
     def _add_server(self, role, name, prefix, options):
