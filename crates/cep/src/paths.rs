@@ -5,7 +5,7 @@ use std::str::FromStr;
 use cep_layout::{LayoutError, VersionName, trim_path};
 use cep_messages::catalog::PathEntry;
 use cep_peer::{Error, SchedulerClient, catalog};
-use glob::{MatchOptions, Pattern};
+use glob::{MatchOptions, Pattern, PatternError};
 
 const URL_PREFIX: &str = "cep://";
 const WILDCARDS: [char; 3] = ['*', '?', '['];
@@ -113,7 +113,7 @@ pub async fn match_glob(
             "version {version} has no file or directory {glob:?}, {cause}"
         ))
     };
-    let pattern = Pattern::new(&path[directory.len()..])
+    let pattern = compile_glob(&path[directory.len()..])
         .map_err(|error| describe(&format_args!("and it is no valid glob: {}", error.msg)))?;
     let mut matches = select_matches(entries, directory.len(), &pattern);
     if glob.ends_with('/') {
@@ -123,6 +123,11 @@ pub async fn match_glob(
         true => Err(describe(&"and none that matches it")),
         false => Ok(Some(matches)),
     }
+}
+
+/// In a [`Pattern`], the star of `*.nc` can be empty and so match the hidden name `.nc`. That of a shell cannot.
+fn compile_glob(glob: &str) -> Result<Pattern, PatternError> {
+    Pattern::new(&format!("/{glob}").replace("/*.", "/?*.")[1..])
 }
 
 /// Selects those of the sorted `entries`, or of their ancestors, whose paths match `pattern` after
@@ -152,4 +157,26 @@ fn select_matches(
         }
     }
     matches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_leading_dot_matches_a_hidden_name() {
+        for (glob, name, expected) in [
+            ("*.*", ".zattrs", false),
+            ("*.*", "a.nc", true),
+            ("**/*.nc", "d/.nc", false),
+            ("**/*.nc", "d/a.nc", true),
+            ("a*.nc", "a.nc", true),
+            (".*", ".zattrs", true),
+        ] {
+            let is_match = compile_glob(glob)
+                .unwrap()
+                .matches_with(name, MATCH_OPTIONS);
+            assert_eq!(is_match, expected, "{glob} and {name}");
+        }
+    }
 }
