@@ -39,8 +39,15 @@ impl Config {
             reason,
         };
         // `message` omits the excerpt of the file, which could contain the private key.
-        let config: Self =
-            toml::from_str(&text).map_err(|error| create_error(error.message().to_owned()))?;
+        let config: Self = toml::from_str(&text).map_err(|error| {
+            let start = error.span().map_or(0, |span| span.start);
+            let line = 1 + text
+                .bytes()
+                .take(start)
+                .filter(|&byte| byte == b'\n')
+                .count();
+            create_error(format!("line {line}: {}", error.message()))
+        })?;
         config
             .validate()
             .map_err(|error| create_error(error.to_string()))?;

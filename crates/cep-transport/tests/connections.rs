@@ -185,6 +185,15 @@ fn init_writes_private_files_and_never_overwrites_them() {
 }
 
 #[test]
+fn syntax_error_names_its_line_and_omits_its_content() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "format_version = 1\n\nprivate_key = secret\n").unwrap();
+    let message = Config::load(&file).unwrap_err().to_string();
+    assert!(message.contains("line 3: "), "{message}");
+    assert!(!message.contains("secret"), "{message}");
+}
+
+#[test]
 fn issuing_needs_a_privileged_configuration_a_valid_name_and_the_matching_key() {
     let [cluster, other_cluster] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     for directory in [&cluster, &other_cluster] {
