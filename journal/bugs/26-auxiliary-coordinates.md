@@ -18,4 +18,4 @@ whole grid of each. Earlier downloads lack those copies, so the description has 
 comparison.
 
 **Test.** `test_coordinate_comes_from_the_files_with_the_selected_data`,
-`test_file_without_a_coordinate_hides_no_conflict` and `test_download_of_format_1_opens`.
+`test_file_without_a_coordinate_hides_no_conflict` and `test_download_of_a_release_opens`.

@@ -226,9 +226,11 @@ def test_error_does_not_advise_a_given_concat_dim(cluster: LocalCluster, tmp_pat
         cep.read_dataset(f"{url}/*", concat_dim="time")
 
 
-def test_download_of_format_1_opens(tmp_path: Path) -> None:
-    """`fixtures/generate_download.py` describes the archive."""
-    with tarfile.open(Path(__file__).with_name("fixtures") / "download-e2b03d5.tar.gz") as archive:
+@pytest.mark.parametrize("commit", ["e2b03d5", "d4e35c2"])
+def test_download_of_a_release_opens(tmp_path: Path, commit: str) -> None:
+    """`fixtures/generate_download.py` describes the archives, which have the formats 1 and 2."""
+    path = Path(__file__).with_name("fixtures") / f"download-{commit}.tar.gz"
+    with tarfile.open(path) as archive:
         archive.extractall(tmp_path, filter="data")
     with cep.open_output(tmp_path / "output") as dataset:
         assert dataset.nav_lat.values.tolist() == [[3998, 3999]]

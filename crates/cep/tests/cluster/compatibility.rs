@@ -232,44 +232,79 @@ fn fragment_and_damaged_copy_serve_their_intact_bytes(commit: &str) {
     }
 }
 
-/// Runs each of the named functions on the archive of each release.
-macro_rules! test_each_release {
-    ($($name:ident),* $(,)?) => {$(
-        mod $name {
-            #[test]
-            fn commit_76973b8() {
-                super::$name("76973b8");
-            }
+fn child_of_an_archived_version_is_the_latest_and_updates_archived_outputs(commit: &str) {
+    let cluster = start_archived_cluster(commit);
+    // It is the last of the sealed versions in the order of their first publication.
+    let latest = match commit {
+        "76973b8" => "log@damaged",
+        _ => "log@replicated",
+    };
+    let resolve_latest = || cluster.cep("ls log@latest --resolve").expect_success();
+    assert_eq!(resolve_latest().stdout.trim(), latest);
+    cluster.write_file("data/tree/added", b"added");
+    fs::remove_file(cluster.get_path("data/tree/empty")).unwrap();
+    let tiles = fs::read(cluster.get_path("data/tiles.bin")).unwrap();
+    let grown_tiles = [&tiles[..], b"appended"].concat();
 
-            #[test]
-            fn commit_e2b03d5() {
-                super::$name("e2b03d5");
-            }
-
-            #[test]
-            fn commit_7ae4301() {
-                super::$name("7ae4301");
-            }
-
-            #[test]
-            fn commit_d4e35c2() {
-                super::$name("d4e35c2");
-            }
+    for dataset in DATASETS {
+        for command in [
+            format!(
+                "publish {dataset}@child data/tree/added --as tree/added --node cluster/node-2 \
+                 --parent {dataset}@sealed --remove tree/empty"
+            ),
+            format!("seal {dataset}@child"),
+            format!("rm {dataset}@sealed"),
+            format!("get {dataset}@latest --output {dataset}-tree --update"),
+        ] {
+            cluster.cep(&command).expect_success();
         }
-    )*};
+        assert_tree(&cluster, &format!("{dataset}-tree"));
+
+        let output = format!("{dataset}-complete");
+        let update = format!("get {dataset}@latest tiles.bin --output {output} --update --json");
+        let summary = cluster.cep(&update).expect_success().parse_last_line();
+        assert_eq!(summary["resumed_bytes"], tiles.len());
+
+        let version = format!("{dataset}@grown");
+        cluster.publish_part(&version, "tiles.bin", 0, &grown_tiles, 0..grown_tiles.len());
+        cluster.cep(&format!("seal {version}")).expect_success();
+        cluster.cep(&update).expect_success();
+        assert_content(&cluster.get_path(&output), &grown_tiles);
+        cluster.cep(&format!("verify {output}")).expect_success();
+    }
+    assert_eq!(resolve_latest().stdout.trim(), "log@grown");
 }
 
-test_each_release!(
-    schedulers_keep_versions_requests_and_removed_digests,
-    scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot,
-    open_versions_are_sealed_with_their_publications,
-    partial_downloads_resume_and_complete_outputs_verify,
-    fragment_and_damaged_copy_serve_their_intact_bytes,
-);
+fn repair_copies_archived_versions(commit: &str) {
+    let cluster = start_archived_cluster(commit);
+    for dataset in DATASETS {
+        let command = format!("dataset set {dataset} --copies 3");
+        cluster.cep(&command).expect_success();
+    }
+    let names = DATASETS.map(|dataset| format!("{dataset}@sealed"));
+    wait_until("three copies", || {
+        let status = cluster.get_status();
+        let versions = status["versions"].as_array().into_iter().flatten();
+        let repaired = versions.filter(|version| {
+            names.iter().any(|name| version["name"] == *name)
+                && version["target_copies"] == 3
+                && version["below_target_bytes"] == 0
+        });
+        repaired.count() == names.len()
+    });
 
-#[test]
-fn pinned_copies_are_served_and_drains_continue() {
-    let cluster = start_archived_cluster("e2b03d5");
+    cluster.kill("node-0");
+    cluster.kill("node-1");
+
+    for name in names {
+        let command = format!("get {name} --output {name}");
+        cluster.cep(&command).expect_success();
+        assert_tree(&cluster, &name);
+    }
+}
+
+fn pinned_copies_are_served_and_drains_continue(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     let status = cluster.get_status();
     let nodes = status["nodes"].as_array().unwrap().iter();
     assert_eq!(nodes.filter(|node| node["is_draining"] == true).count(), 2);
@@ -295,9 +330,8 @@ fn pinned_copies_are_served_and_drains_continue() {
     }
 }
 
-#[test]
-fn revocations_and_partial_outputs_are_kept() {
-    let cluster = start_archived_cluster("e2b03d5");
+fn revocations_and_partial_outputs_are_kept(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     let field = fs::read(cluster.get_path("data/field.bin")).unwrap();
 
     for dataset in DATASETS {
@@ -315,9 +349,8 @@ fn revocations_and_partial_outputs_are_kept() {
     }
 }
 
-#[test]
-fn caches_serve_their_lines() {
-    let cluster = start_archived_cluster("e2b03d5");
+fn caches_serve_their_lines(commit: &str) {
+    let cluster = start_archived_cluster(commit);
     cluster.kill("node-0");
 
     cluster
@@ -327,3 +360,34 @@ fn caches_serve_their_lines() {
     let expected = fs::read(cluster.get_path("cached.bin")).unwrap();
     assert_content(&cluster.get_path("cached"), &expected);
 }
+
+/// Runs each of the named functions on the archive of each listed commit.
+macro_rules! test_releases {
+    ($releases:tt: $($name:ident),* $(,)?) => {$(test_releases!(@module $name $releases);)*};
+    (@module $name:ident [$($release:ident),*]) => {
+        mod $name {$(
+            #[test]
+            fn $release() {
+                super::$name(stringify!($release).trim_start_matches("commit_"));
+            }
+        )*}
+    };
+}
+
+test_releases!(
+    [commit_76973b8, commit_e2b03d5, commit_7ae4301, commit_d4e35c2]:
+    schedulers_keep_versions_requests_and_removed_digests,
+    scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot,
+    open_versions_are_sealed_with_their_publications,
+    partial_downloads_resume_and_complete_outputs_verify,
+    fragment_and_damaged_copy_serve_their_intact_bytes,
+    child_of_an_archived_version_is_the_latest_and_updates_archived_outputs,
+    repair_copies_archived_versions,
+);
+
+test_releases!(
+    [commit_e2b03d5, commit_7ae4301, commit_d4e35c2]:
+    pinned_copies_are_served_and_drains_continue,
+    revocations_and_partial_outputs_are_kept,
+    caches_serve_their_lines,
+);
