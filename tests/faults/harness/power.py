@@ -10,36 +10,75 @@ from harness.recorder import run_shell, wait_until
 from harness.script import get_parameter
 from harness.storage import StorageCluster
 
+# The command that formats each kind of disk, and its mount options. A sync on ext4 or XFS also commits all earlier
+# renames of the disk, so only Btrfs shows most missing syncs of directories.
+FILESYSTEMS = {
+    "ext4": ("mkfs.ext4 -q -b 4096", "loop"),
+    "ext4-writeback": ("mkfs.ext4 -q -b 4096", "loop,data=writeback,noauto_da_alloc"),
+    "xfs": ("mkfs.xfs -q", "loop"),
+    "btrfs": ("mkfs.btrfs -q", "loop"),
+}
 FILESYSTEM = get_parameter("FILESYSTEM", "ext4")
 
 
+def format_disk(path, filesystem):
+    """Mount a new file system, from the image `PATH.image`, at the new directory `path`."""
+    run_shell(f"mkdir {path}; truncate -s 320M {path}.image; {FILESYSTEMS[filesystem][0]} {path}.image")
+    mount_disk(path, filesystem)
+
+
+def mount_disk(path, filesystem):
+    run_shell(f"mount -o {FILESYSTEMS[filesystem][1]} {path}.image {path}")
+
+
+def shut_down_disk(path):
+    """Make the file system at `path` drop its unsynced writes, and fail all later ones. Btrfs needs a recent kernel."""
+    assert os.path.ismount(path), "not a mount point"
+    descriptor = os.open(path, os.O_RDONLY)
+    fcntl.ioctl(descriptor, 0x8004587D, struct.pack("I", 2))  # FS_IOC_SHUTDOWN, NOLOGFLUSH
+    os.close(descriptor)
+
+
+def remount_disk(path, filesystem):
+    wait_until(lambda: not subprocess.run(["umount", path], capture_output=True).returncode, "unmount")
+    mount_disk(path, filesystem)
+
+
 class PowerCluster(StorageCluster):
+    """Each server has a disk of its own, with its name."""
+
+    def __init__(self, scheduler_count, filesystem=FILESYSTEM):
+        self.filesystem, self.disks = filesystem, []
+        super().__init__(scheduler_count)
+
     def _add_server(self, role, name, prefix, options):
-        path = self.directory / name
-        format_command = "mkfs.xfs -q" if FILESYSTEM == "xfs" else "mkfs.ext4 -q -b 4096"
-        run_shell(f"mkdir {path}; truncate -s 320M {path}.image; {format_command} {path}.image")
-        self.mount_disk(name)
+        self.add_disk(name)
         super()._add_server(role, name, prefix, ["--snapshot-threshold", "20000"] if role == "scheduler" else options)
 
+    def add_disk(self, name):
+        format_disk(self.directory / name, self.filesystem)
+        self.disks.append(name)
+
     def mount_disk(self, name):
-        options = "loop,data=writeback,noauto_da_alloc" if FILESYSTEM == "ext4-writeback" else "loop"
-        run_shell(f"mount -o {options} {self.directory / name}.image {self.directory / name}")
+        mount_disk(self.directory / name, self.filesystem)
+
+    def are_nodes_alive(self, names):
+        status = self.get_status()
+        return status.get("leader") and {node["name"] for node in status.get("nodes") or [] if node["is_alive"]} >= set(names)
 
     def cut_power(self, names, stop_commands, kill_delay_s):
-        """Shut the file systems of `names` down without a flush, and kill the servers after `kill_delay_s`."""
+        """Shut the file systems of `names` down without a flush, and kill their servers after `kill_delay_s`."""
         for name in names:
-            descriptor = os.open(self.directory / name, os.O_RDONLY)
-            assert os.fstat(descriptor).st_dev != self.directory.stat().st_dev, "not a mount point"
-            fcntl.ioctl(descriptor, 0x8004587D, struct.pack("I", 2))  # FS_IOC_SHUTDOWN, NOLOGFLUSH
-            os.close(descriptor)
+            shut_down_disk(self.directory / name)
         time.sleep(kill_delay_s)
         stop_commands()
+        processes = [self.processes[name] for name in names if name in self.processes]
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()
         for name in names:
-            self.processes[name].kill()
-        for name in names:
-            self.processes[name].wait()
-            wait_until(lambda name=name: not subprocess.run(["umount", self.directory / name]).returncode, "unmount")
-            self.mount_disk(name)
+            remount_disk(self.directory / name, self.filesystem)
 
     def set_frozen(self, names, is_frozen):
         for name in names:
@@ -47,8 +86,9 @@ class PowerCluster(StorageCluster):
             subprocess.run(["fsfreeze", "-f" if is_frozen else "-u", self.directory / name], check=True)
 
     def stop_processes(self):
-        for name, process in self.processes.items():
+        for process in self.processes.values():
             process.kill()
+        for name in self.disks:
             if not os.path.ismount(self.directory / name):
                 continue
             subprocess.run(["fsfreeze", "-u", self.directory / name], capture_output=True)
