@@ -16,3 +16,12 @@ mod text;
 pub use s3::ACCESS_KEY_ID;
 pub use secret::Secret;
 pub use server::{load_tls_acceptor, serve};
+
+/// The parsers of requests, for the fuzzer. Not a stable API.
+#[doc(hidden)]
+pub mod internal {
+    pub use crate::ranges::parse_ranges;
+    pub use crate::response::Rejection;
+    pub use crate::s3::query::Query;
+    pub use crate::s3::signature::check_signature;
+}

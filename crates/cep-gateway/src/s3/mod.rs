@@ -1,8 +1,8 @@
 //! The read-only S3 API, with path-style URLs: one bucket whose keys are `NAME@VERSION/path`.
 
 mod listing;
-mod query;
-mod signature;
+pub mod query;
+pub mod signature;
 
 use std::time::SystemTime;
 
