@@ -89,7 +89,19 @@ before any retransmission. A ping over UDP would cost a third of that and have n
 A queued worker learned of lost files from the leader's lost cells alone. In `queued_workers_miss_deleted_file_without_leader.py`, 31 of 32 readers had no report after 35 s.
 A fetch of the list by every waiter costs a handshake each, whenever a node has any fault. The replicas already forward lists to workers that are cut off, so a queued worker without a leader
 now asks them when the revision changes. If none answers, it pings anyway, and fetches the list itself after a prompt reply. All 32 report within 22.1 s in two runs.
-The replicas forward at most 1,024 runs.
+
+The replicas first forwarded at most 1,024 runs, since heartbeats wait behind a list. That is little: a list also has the segments that its node has never held. A holder now sends
+up to 65,536 runs in chunks of 4 KiB, each once the previous one has arrived. That script with `ABSENT_RUN_COUNT`, on a machine with a load average above 100:
+
+| Runs | One message, limited to 1,024 runs | Chunks |
+|---|---|---|
+| 3,000 | 30 of 32 readers had no report after 35 s (one run) | All reported within 22.7 s (seven runs) |
+| 12,000 | Most had no report (six runs) | All within 25.4 s in four runs of seven. In the others most had none |
+
+In those three runs, and in two of the six before the change, workers suspected the healthy holder even before the leader failed. The likely cause, which was not traced, is that each
+worker with a slot fetches the whole list of 24 kB over the slow link. A request for only its own segments would avoid that, but a process shares one list among its readers.
+
+A coarser list of constant size was rejected. With interleaved holdings it covers intact segments, which would then be reported.
 
 ## Cost
 

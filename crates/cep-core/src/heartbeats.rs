@@ -28,7 +28,7 @@ const OVERDUE_AGE: Duration = NODE_HEARTBEAT_INTERVAL.saturating_mul(2);
 /// The limit of the versions of one node whose lists are forwarded.
 const MAX_LIST_COUNT: usize = 16;
 /// The limit of the runs of all lists in one reply.
-const MAX_REPLY_RUN_COUNT: usize = 64 * MAX_FORWARDED_RUN_COUNT;
+const MAX_REPLY_RUN_COUNT: usize = MAX_FORWARDED_RUN_COUNT;
 
 /// A list of absences that receivers have recently needed.
 #[derive(Default)]

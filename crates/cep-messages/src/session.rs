@@ -20,7 +20,7 @@ use crate::catalog::{CatalogCall, CatalogReply};
 use crate::dispatch::{StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::epoch::Epoch;
 use crate::holdings_table::HoldingsTable;
-use crate::liveness::{ForwardedList, LivenessQuery, LivenessReply, NodeHeartbeat};
+use crate::liveness::{ListChunk, LivenessQuery, LivenessReply, NodeHeartbeat};
 use crate::revocation::Revocations;
 use crate::share::{JobName, Share};
 
@@ -57,8 +57,8 @@ pub enum ToScheduler {
     Report(SessionKey, Report),
     /// Needs no session, and any replica accepts it.
     NodeHeartbeat(NodeHeartbeat),
-    /// Answers a [`FromScheduler::ListAbsences`], unless the list has too many runs.
-    Absences(ForwardedList),
+    /// Part of the answer to a [`FromScheduler::ListAbsences`]. A list with too many runs has none.
+    Absences(ListChunk),
     /// Any replica answers it with a [`FromScheduler::Liveness`].
     QueryLiveness(SessionKey, LivenessQuery),
     /// Ends a session, a series of liveness queries, or the [cancellable](Call::is_cancellable) call

@@ -14,6 +14,10 @@ FILES = {name: generate_bytes(WORKER_COUNT // 2 * RANGE_BYTES, seed) for seed, n
 def add_slow_holder(cluster: Cluster) -> None:
     host = Host()
     cluster.add_holder("holder", prefix=host.prefix)
+    limit_uplink(host)
+
+
+def limit_uplink(host: Host) -> None:
     run_shell(f"tc qdisc replace dev eth0 root tbf rate {LINK_BYTES_PER_S * 8}bit burst 4k limit 64M", host.prefix)
 
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::NodeId;
-use cep_messages::liveness::NODE_HEARTBEAT_INTERVAL;
+use cep_messages::liveness::{ListAssembler, NODE_HEARTBEAT_INTERVAL};
 use cep_messages::revocation::Revocations;
 use cep_messages::session::{
     FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CALL_WEIGHT, MAX_FRAME_BYTES,
@@ -119,6 +119,7 @@ async fn read_messages(
     let (mut calls, mut table) = (JoinSet::new(), SessionTable::new(sessions));
     let mut cancellable_calls = BTreeMap::<_, AbortHandle>::new();
     let (liveness, mut watches, mut node) = (&sessions.0.liveness, Watches::default(), None);
+    let mut lists = ListAssembler::default();
     loop {
         match read_within_lease(sessions, client, reader, &table, node).await? {
             ToScheduler::Call { id, call } => {
@@ -164,8 +165,10 @@ async fn read_messages(
                     }
                 }
             }
-            ToScheduler::Absences(list) => {
-                if let Some(node) = node.filter(|_| client.identity.role == Role::Node) {
+            ToScheduler::Absences(chunk) => {
+                if let Some(node) = node.filter(|_| client.identity.role == Role::Node)
+                    && let Some(list) = lists.add_chunk(&chunk)
+                {
                     liveness.handle_list(node, list);
                 }
             }

@@ -1,13 +1,14 @@
 //! The exchanges with every replica, leader or not: heartbeats of holders, and queries for them.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cep_layout::VersionId;
 use cep_messages::liveness::{
-    ForwardedList, LivenessQuery, LivenessReply, MAX_FORWARDED_RUN_COUNT, NODE_HEARTBEAT_INTERVAL,
-    NodeHeartbeat, PATH_TIMEOUT,
+    ForwardedList, LivenessQuery, LivenessReply, NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
+    PATH_TIMEOUT,
 };
 use cep_messages::pull::Absences;
 use cep_messages::session::{FromScheduler, ToScheduler};
@@ -25,6 +26,11 @@ use super::link::{Channel, Route};
 
 /// The lowest rate of a replica's clock relative to this one.
 const MIN_CLOCK_RATE: f64 = 0.999;
+
+/// How often a holder with unsent chunks of a list checks whether its earlier bytes have arrived.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(20);
+/// On a congested path, some heartbeats are always undelivered. They do not hold up a chunk.
+const MAX_HEARTBEAT_BACKLOG_BYTES: u64 = 1 << 10;
 
 /// A holder asks for a replica's clock at this interval. Each answer costs its uplink an acknowledgement.
 const CLOCK_LIFETIME: Duration = Duration::from_secs(4);
@@ -146,7 +152,7 @@ impl ReplicaAddresses {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut announced_epoch, mut is_skipped) = (None, false);
         let mut clock: Option<(Duration, Instant)> = None;
-        let mut lists = FuturesUnordered::new();
+        let (mut lists, mut chunks) = (FuturesUnordered::new(), VecDeque::new());
         loop {
             tokio::select! {
                 biased;
@@ -165,8 +171,22 @@ impl ReplicaAddresses {
                     }
                 }
                 Some(list) = lists.next() => {
-                    if let Some(list) = list {
-                        writer.send(&ToScheduler::Absences(list)).await?;
+                    // Requests can come faster than a congested link carries their answers.
+                    if let Some(list @ ForwardedList { version, .. }) = list
+                        && chunks.iter().all(|&(queued, _)| queued != version)
+                    {
+                        let is_first = chunks.is_empty();
+                        chunks.extend(list.split().into_iter().map(|chunk| (version, chunk)));
+                        if let Some((_, chunk)) = chunks.pop_front_if(|_| is_first) {
+                            writer.send(&ToScheduler::Absences(chunk)).await?;
+                        }
+                    }
+                }
+                // A heartbeat thus waits behind one chunk, and not behind a long list.
+                () = sleep(CHUNK_INTERVAL), if !chunks.is_empty() => {
+                    let is_idle = writer.get_ref().with_socket(|socket| count_undelivered_bytes(socket))? <= MAX_HEARTBEAT_BACKLOG_BYTES;
+                    if let Some((_, chunk)) = chunks.pop_front_if(|_| is_idle) {
+                        writer.send(&ToScheduler::Absences(chunk)).await?;
                     }
                 }
                 () = &mut direct_path, if replica.is_tunneled => return Err(Error::Closed),
@@ -182,7 +202,7 @@ impl ReplicaAddresses {
                     if let FromScheduler::ListAbsences { version, requested_at } = message {
                         lists.push(async move {
                             let absences = list_absences(version).await?;
-                            (absences.count_runs() <= MAX_FORWARDED_RUN_COUNT).then_some(ForwardedList { version, requested_at, absences })
+                            Some(ForwardedList { version, requested_at, absences })
                         });
                     }
                     if let FromScheduler::Clock(time) = message {
