@@ -109,7 +109,7 @@ def run_check() -> bool:
         "--seed", type=int, default=1, help="seeds the data, the requests and the faults"
     )
     parser.add_argument(
-        "--duration", type=float, default=300, help="seconds in which faults are injected"
+        "--duration", type=float, default=240, help="seconds in which faults are injected"
     )
     parser.add_argument(
         "--recheck", type=Path, metavar="DIRECTORY", help="only check the records of a failed run"

@@ -81,19 +81,23 @@ def run_attempt(session: Session, read: Read, output: Path, *options: str) -> No
     with session.record_read(read), subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         assert process.stdout
         signal_number = session.rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM])
-        timer = threading.Timer(
-            10 ** session.rng.uniform(-2, 1), process.send_signal, [signal_number]
-        )
+        was_signaled = threading.Event()
+
+        def interrupt_process() -> None:
+            was_signaled.set()
+            process.send_signal(signal_number)
+
+        timer = threading.Timer(10 ** session.rng.uniform(-2, 1), interrupt_process)
         if session.rng.random() < 0.4:
             timer.start()
         record_events(read, process.stdout)
-        status, was_signaled = process.wait(), timer.finished.wait(0.01) if timer.ident else False
+        status = process.wait()
         timer.cancel()
         if output.is_dir():
             read.sha256 = hash_tree(output)
         elif output.exists():
             read.sha256, read.byte_count = hash_bytes(output.read_bytes()), output.stat().st_size
-        raise_for_status(read, status, was_signaled)
+        raise_for_status(read, status, was_signaled.is_set())
 
 
 def run_request(session: Session, request: Read, output: Path, *options: str) -> None:
@@ -102,12 +106,10 @@ def run_request(session: Session, request: Read, output: Path, *options: str) ->
     while True:
         read = dataclasses.replace(request, activity_times_s=[], reports=[])
         run_attempt(session, read, output, *options)
-        is_resumable = read.outcome in ("unavailable", "retry") and session.rng.random() < 0.7
-        if (
-            read.outcome != "killed"
-            and not is_resumable
-            and not ("--update" in options and read.outcome in ("unavailable", "retry"))
-        ):
+        # The next update of a mirror would resume this request in any case.
+        may_rerun = "--update" in options or session.rng.random() < 0.7
+        has_failed = read.outcome in ("unavailable", "retry")
+        if read.outcome != "killed" and not (has_failed and may_rerun):
             return
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import logging
+import threading
 import time
 from collections.abc import Callable, Iterator
 
@@ -31,9 +32,34 @@ def get_client() -> cep.Client:
 
 
 @contextlib.contextmanager
+def watch_progress(read: Read, client: cep.Client) -> Iterator[None]:
+    """Adds the times at which the byte counts of `client` grow to `read`."""
+    has_ended = threading.Event()
+
+    def count_bytes() -> int:
+        statistics = client.get_statistics()
+        return statistics.direct_wire_bytes + statistics.scheduled_bytes
+
+    def poll_statistics(byte_count: int) -> None:
+        while not has_ended.wait(0.5):
+            if byte_count < (byte_count := count_bytes()):
+                read.activity_times_s.append(time.monotonic())
+
+    thread = threading.Thread(target=poll_statistics, args=[count_bytes()])
+    thread.start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+        thread.join()
+
+
+@contextlib.contextmanager
 def record_call(session: Session, read: Read) -> Iterator[None]:
     logging.getLogger("cep").handlers = [ReportHandler(read)]
-    with session.record_read(read):
+    is_client = read.interface.startswith("Client")
+    client = get_client() if is_client else fsspec.filesystem("cep").client
+    with session.record_read(read), watch_progress(read, client):
         try:
             yield
         except (cep.UnavailableError, cep.RetryError) as error:
