@@ -101,6 +101,8 @@ def check_operations(history: History) -> Iterator[Violation]:
     for status in history.statuses:
         yield from check_status(history, status)
     for audit in history.audits:
+        for crash in audit.crashes:
+            yield Violation("no crash", crash, audit)
         if audit.below_target_bytes:
             yield Violation(
                 "repair", f"{audit.below_target_bytes} bytes stay below their target", audit

@@ -74,7 +74,6 @@ def run_load(deployment: Deployment, store: ContentStore, seed: int, duration_s:
         assert process.wait(EXIT_TIMEOUT_S + 10) == 0, (
             f"{process.args!r} has exited with {process.returncode}"
         )
-    assert not (crashes := deployment.list_crashed_servers()), crashes
     deployment.stop_file_servers()
 
 
@@ -87,9 +86,8 @@ def audit_cluster(deployment: Deployment, seed: int) -> None:
         time.sleep(0.5)
     assert byte_count is not None, "the leader does not count the copies"
     requests = json.loads(deployment.cluster.run_command("requests", "--json").stdout)
-    deployment.records.append_record(
-        Audit([request["request_id"] for request in requests], byte_count)
-    )
+    request_ids = [request["request_id"] for request in requests]
+    deployment.records.append_record(Audit(request_ids, byte_count, deployment.list_crashes()))
     fault = Fault(NODES[seed % len(NODES)], "kill", time.monotonic(), 0)
     deployment.inject_fault(fault)
     read, output = (

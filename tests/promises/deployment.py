@@ -110,14 +110,12 @@ class Deployment:
         counts = [version["below_target_bytes"] for version in versions if version["target_copies"]]
         return sum(counts) if counts and None not in counts else None
 
-    def list_crashed_servers(self) -> list[str]:
-        processes = [
-            *self.cluster.processes.values(),
-            *itertools.chain(*self.file_servers.values()),
-        ]
-        return [
-            f"{x.args!r} has exited with {x.returncode}" for x in processes if x.poll() is not None
-        ]
+    def list_crashes(self) -> list[str]:
+        """Describes each server that has exited, and each log that has a panic."""
+        processes = itertools.chain(self.cluster.processes.values(), *self.file_servers.values())
+        crashes = [f"{x.args!r} has exited with {x.returncode}" for x in processes if x.poll()]
+        logs = [*self.directory.glob("*.log"), *self.record_directory.glob("*.log")]
+        return crashes + [f"{x.name} has a panic" for x in logs if b"panicked" in x.read_bytes()]
 
     def stop_file_servers(self) -> None:
         for process in itertools.chain(*self.file_servers.values()):

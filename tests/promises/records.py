@@ -144,6 +144,7 @@ class Audit:
 
     request_ids: list[str]
     below_target_bytes: int
+    crashes: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -152,6 +152,7 @@ DEFECTS = {
     "hidden loss": ("status", change_record("status", unavailable_bytes={"run@1": 0})),
     "false loss": ("status", change_record("status", unavailable_bytes={"run@1": 10})),
     "slow status": ("status", change_record("status", end_s=124)),
+    "panic": ("no crash", change_record("audit", crashes=["mount.log has a panic"])),
     "no repair": ("repair", change_record("audit", below_target_bytes=1)),
 }
 
