@@ -15,6 +15,8 @@ use super::{Summary, TransferEvent};
 
 /// The interval at which a stall is announced again.
 const STALL_REPEAT_INTERVAL: Duration = Duration::from_secs(10);
+/// A stall that began with a wait for the leader is attributed to the disk only after this wait for it.
+const MIN_DISK_STALL: Duration = Duration::from_secs(2);
 
 /// What a transfer must do about its time without a byte.
 #[derive(Debug, PartialEq, Eq)]
@@ -163,7 +165,7 @@ impl LeaderWait<'_> {
     }
 
     /// Runs `operation`, which blocks on the output's disk, on another thread. Announces a stall
-    /// while it makes no progress, and fails at the stall timeout.
+    /// while it makes no progress, and fails at the stall timeout. Both count the earlier wait for the leader.
     pub async fn wait_for_disk<T: Send + 'static>(
         &self,
         operation: impl FnOnce() -> T + Send + 'static,
@@ -171,7 +173,8 @@ impl LeaderWait<'_> {
         let clock = ProgressClock::start();
         let observer = clock.clone();
         let step = run_blocking(move || observer.observe_steps(operation));
-        self.wait_for_step(StallReason::SlowOutput, Duration::ZERO, &clock, step)
+        let idle_time = self.get_waited().min(STALL_THRESHOLD - MIN_DISK_STALL);
+        self.wait_for_step(StallReason::SlowOutput, idle_time, &clock, step)
             .await
     }
 
@@ -212,6 +215,26 @@ mod tests {
             .unwrap();
         assert!(
             matches!(event, Some(TransferEvent::Stalled(_, stall)) if stall.reason == StallReason::NoLeader)
+        );
+    }
+
+    #[tokio::test]
+    async fn waits_for_the_leader_and_for_the_disk_add_up_to_an_announcement() {
+        let (events, mut received) = mpsc::unbounded_channel();
+        let wait = LeaderWait {
+            limits: WaitLimits::default(),
+            waited: Mutex::new(STALL_THRESHOLD),
+            events: &events,
+        };
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let operation = wait.wait_for_disk(move || released.recv_timeout(STALL_THRESHOLD * 4 / 5));
+        let event = tokio::select! {
+            _ = operation => None,
+            event = received.recv() => event,
+        };
+        drop(release);
+        assert!(
+            matches!(event, Some(TransferEvent::Stalled(_, stall)) if stall.reason == StallReason::SlowOutput)
         );
     }
 
