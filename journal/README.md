@@ -117,6 +117,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 ## Testing
 
 - [The black-box checker](chaos-checker.md)
+- [The promises, checked through every interface](promise-check.md)
 - [The fault simulation](fault-simulation.md)
 - [Fuzzing, and the old release's tests](fuzzing.md)
 - [Audit of the code against its dependencies and its promises](audit.md)

@@ -51,9 +51,7 @@ def observe_status(deployment: Deployment) -> None:
                 continue
             if samples:
                 counts = {version: int(count) for version, count in samples}
-                deployment.records.append_record(
-                    Status("metrics", start_s, time.monotonic(), counts)
-                )
+                deployment.records.append_record(Status(name, start_s, time.monotonic(), counts))
 
 
 def observe_stalls(deployment: Deployment) -> None:

@@ -132,6 +132,7 @@ class Catalog:
 class Status:
     """The bytes of each version that `cep status` or a scheduler's metrics call unavailable."""
 
+    # `cep status`, or the name of the scheduler.
     source: str
     start_s: float
     end_s: float

@@ -66,7 +66,7 @@ def create_records(store: ContentStore) -> Records:
         "fault": Fault("node-1", "kill", 100, 150),
         "agent fault": Fault("agent", "kill", 59, 125),
         "leader fault": Fault("scheduler-0", "kill", 59, 63),
-        "status": Status("metrics", 120, 121, {"run@1": 5}),
+        "status": Status("scheduler-0", 120, 121, {"run@1": 5}),
         "audit": Audit(["id"], 0),
         "read": create_read("mount", 60, b"cdefgh"),
         "old read": create_read("mount", 45, b"234567", version="run@0"),
