@@ -120,6 +120,8 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [The promises, checked through every interface](promise-check.md)
 - [The fault simulation](fault-simulation.md)
 - [Fuzzing, and the old release's tests](fuzzing.md)
+- [Checking every fsync against a power loss](power-loss.md)
+- [Checking upgrades and installations](upgrade-checks.md)
 - [Audit of the code against its dependencies and its promises](audit.md)
 
 ## Reviews

@@ -12,6 +12,17 @@ That also needs no corpus in the repository.
   was still used as an anchor, so every response for that group failed its proof. Hashes within damaged groups are now ignored.
 - Two failures were wrong properties: a count of 0 selects nothing, and an extent's runs may be adjacent.
 
+The targets for the agent, chains, the log, the gateway, option values and Python's inputs came later:
+
+- On the command line, `*.[ab]` selected the hidden file `.a`, and so would `*.*` select `.zattrs`. The glob library lets the star be empty.
+  The comparison with Python's `glob` found it within 220 inputs.
+- A saved reader whose digest was an array raised numpy's `ValueError`, and a description whose `variables` was an object opened as an inconsistent
+  dataset. Both are now refused.
+- A quarter of the descriptions with one changed value raise a bare `TypeError` or the like, and not `InvalidRequestError`. That needs an edit by hand
+  which leaves valid JSON, so the target requires only that no value is wrong.
+- Three failures were wrong properties: a table with malformed pages need not merge to itself, a child can be empty, and only the layout of a
+  child may have its files in another order than their segments.
+
 ## Compatibility
 
 The tests of 76973b8 exercise its documented commands, so they were run against the new executable and Python package.

@@ -77,6 +77,8 @@ class Description:
         # Formats 1 and 2 lack this field.
         fields["selection"].setdefault("share_index", None)
         selection = DatasetSelection(**fields["selection"])
+        if not isinstance(selection.variables, list | None):
+            raise TypeError(f"its variables are {selection.variables!r}; expected a list")
         for dimension, indexes in selection.indexes.items():
             if isinstance(indexes, list):
                 selection.indexes[dimension] = np.array(indexes, np.intp)

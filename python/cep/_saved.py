@@ -125,7 +125,8 @@ def _list_fields(combined: CombinedDataset) -> dict[str, object]:
 
 def _build_dataset(storage: ClusterStorage, fields: dict[str, Any]) -> CombinedDataset:
     options = DatasetOptions(**fields["options"])
-    if {split_url(url)[0] for url in options.urls} != fields["digests"].keys():
+    versions = {version for version, digest in fields["digests"].items() if isinstance(digest, str)}
+    if {split_url(url)[0] for url in options.urls} != versions:
         raise ValueError("its digests are not those of its URLs")
     files = FileSet(storage, options, fields["digests"])
     tables = [TileTable(*(a.astype(np.intp, casting="safe") for a in t)) for t in fields["tables"]]

@@ -236,6 +236,10 @@ def test_download_of_a_release_opens(tmp_path: Path, commit: str) -> None:
         assert dataset.nav_lat.values.tolist() == [[3998, 3999]]
         assert dataset.thetao.values.tolist() == [[[0, 0]], [[1, 1]]]
         assert dataset.so.values.tolist() == [[[30, 30]], [[31, 31]]]
+    description = tmp_path / "output.dataset.json"
+    description.write_text(description.read_text().replace('["thetao", "so"]', '{"x": 0}'))
+    with pytest.raises(cep.InvalidRequestError, match="expected a list"):
+        cep.open_output(tmp_path / "output")
 
 
 def test_file_without_a_coordinate_hides_no_conflict(cluster: LocalCluster, tmp_path: Path) -> None:
