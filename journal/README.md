@@ -25,6 +25,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [The model of link rates](link-model.md)
 - [Planning for hosts that unite 128 tasks](planner-effort.md)
 - [The slowest seeds of the families](schedule-tails.md)
+- [The requests that decide a job's end](critical-requests.md)
 - [Stages on workers, for selections that overlap in part](union-stages.md)
 - [The cache on idle nodes](cache.md)
 - [Locations for readers without a planner, and caches per site](sites.md)

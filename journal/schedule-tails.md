@@ -93,4 +93,4 @@ Seed 7401 on an idle machine with 32 cores, three alternating runs each. All out
 | `mixed`, over the bound | 1.228, 1.232, 1.223 | 1.251, 1.269, 1.260 |
 | CPU seconds of `basins`; of `mixed` | 406 to 446; 322 to 335 | 336 to 354; 264 to 278 |
 
-The medians have grown by 0.05 and 0.03, so `basins` still exceeds the allowed 0.03. The remaining cause is not known.
+The medians have grown by 0.05 and 0.03, so `basins` still exceeds the allowed 0.03. [A later analysis](critical-requests.md) found no single cause.
