@@ -56,3 +56,21 @@ fn a_discarded_publication_loses_its_copies_and_its_predecessor_is_served() {
     fixture.writer.bind_parts(&sealed.get_records()).unwrap();
     assert_eq!(fixture.find_missing_bytes(&sealed), []);
 }
+
+#[test]
+fn the_seal_keeps_used_copies_if_the_versions_directory_is_a_symbolic_link() {
+    let fixture = Fixture::new();
+    let [link_path, target_path] =
+        ["node/versions", "other-disk"].map(|name| fixture.directory.path().join(name));
+    fs::rename(&link_path, &target_path).unwrap();
+    std::os::unix::fs::symlink(&target_path, &link_path).unwrap();
+    let mut fixture = fixture.restart();
+    publish_appendable(&mut fixture);
+    publish_appendable(&mut fixture);
+
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+
+    assert_eq!(list_copies(&fixture), [2]);
+    assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
+}

@@ -113,9 +113,10 @@ impl HolderWriter {
         let mut unread_bindings = list_bindings(&directory)?;
         if let Some(held) = self.store.get_version(version) {
             unread_bindings.retain(|number| !held.binding_numbers.contains(number));
+            // A stored path has its symbolic links resolved, so only its file name identifies a copy.
             let copies = held.segments.values();
-            for path in copies.filter_map(|copy| held.locate_preserved_copy(&copy.bound)) {
-                paths.remove(&path);
+            for name in copies.filter_map(|copy| copy.bound.source.path.file_name()) {
+                paths.remove(&directory.join(name));
             }
         }
         // A binding without a readable index may use any of them.
