@@ -348,8 +348,9 @@ impl fuser::Filesystem for Adapter {
                 .cloned()
                 .ok_or(Errno::EBADF)?;
             let range = offset..offset.saturating_add(size.into());
-            // The reads of the page cache have no lock owner.
-            let result = match lock_owner {
+            // The reads of the page cache have no lock owner. With `uses_page_cache`, the others are
+            // those of `O_DIRECT`, whose requests the kernel sends concurrently and fails together.
+            let result = match lock_owner.filter(|_| !filesystem.options.uses_page_cache) {
                 Some(_) => reader.read_for_call(thread_id, range).await,
                 None => reader.file.read(range).await,
             };
