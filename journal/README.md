@@ -139,6 +139,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [Review of the dataset rules and the Python errors](review-python.md)
 - [Review of automatic repair](review-repair.md)
 - [Review of jobs, sites and stages on workers](review-shares.md)
+- [Review of seven late fixes](review-last-fixes.md)
 - [Review of volatile storage, ranks, users' files and the status (90, 91, 93, 99 to 101, 104, W7, W8, W15)](review-storage-and-status.md)
 - [Review of `NAME@latest`, `--update`, `--appendable` and datasets of many files](review-update.md)
 - [Review of versions with a parent](review-versions.md)
