@@ -27,6 +27,8 @@ while (leader := cluster.get_leader()) != "scheduler-1":
         cluster.send_signals([leader], signal.SIGCONT)
     time.sleep(2)
 cluster.wait_until_ready()
+# scheduler-0 cannot be elected if it misses an entry of the new term.
+wait_until(lambda: len({x[1:] for x in cluster.get_replica_states().values()}) == 1, "equal logs")
 cluster.partition_sites(
     f"ip saddr {hosts['first'].address} tcp dport 7402 tcp flags & syn == 0 accept",
     f"ip saddr {hosts['second'].address} tcp sport 7402 accept",

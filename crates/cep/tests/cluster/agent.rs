@@ -123,7 +123,7 @@ fn tasks_of_a_killed_or_paused_agent_go_on_and_get_no_byte_twice() {
             .spawn();
         let mut download = cluster.cep(&format!("{get} {output}")).spawn();
         let request_id = download.wait_for_acknowledgement();
-        download.wait_for_progress(1);
+        download.wait_for_received_bytes(1_000_000);
 
         agent.send_signal(signal);
 
@@ -215,7 +215,7 @@ fn killed_task_resumes_through_the_agent() {
     let cluster = Cluster::start_with_replicas(1, &content);
     let _agent = start_agent(&cluster, "");
     let mut first = cluster
-        .cep("get ocean@v1 --json --download-limit 1MB --output a")
+        .cep("get ocean@v1 --json --download-limit 250kB --output a")
         .spawn();
     first.wait_for_progress(500_000);
     drop(first);
@@ -346,7 +346,7 @@ fn clients_start_one_agent_replace_it_and_leave_none() {
     let mut workers = ["a", "b", "c"].map(start);
     workers
         .iter_mut()
-        .for_each(|worker| _ = worker.wait_for_progress(1));
+        .for_each(|worker| worker.wait_for_received_bytes(1));
     let [agent]: [Pid; 1] = wait_for("exactly one agent", || {
         list_started_agents(&cluster).try_into().ok()
     });

@@ -92,6 +92,12 @@ impl Worker {
         line["durable_bytes"].as_u64().unwrap()
     }
 
+    /// Waits until at least `minimum_bytes` have arrived, however long their sync takes.
+    #[track_caller]
+    pub fn wait_for_received_bytes(&mut self, minimum_bytes: u64) {
+        self.wait_for_json(|line| line["received_bytes"].as_u64() >= Some(minimum_bytes));
+    }
+
     /// Waits for the summary line, which precedes lingering.
     #[track_caller]
     pub fn wait_for_summary(&mut self) -> Value {
