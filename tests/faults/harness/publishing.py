@@ -5,7 +5,6 @@ from __future__ import annotations
 import os
 import subprocess
 import sys
-import tempfile
 import time
 import urllib.request
 from pathlib import Path
@@ -25,8 +24,7 @@ def enter_environment(tmpfs_size="4g"):
     recorder.enter_namespaces()
     # A scheduler that starts with nice value 0 raises its own priority.
     os.nice(1)
-    recorder.run_shell(f"mount -t tmpfs -o size={tmpfs_size},nr_inodes=0 tmpfs /dev/shm")
-    tempfile.tempdir = "/dev/shm"
+    recorder.use_memory_filesystem(tmpfs_size)
 
 
 class Cluster(recorder.Cluster):

@@ -48,6 +48,12 @@ def enter_namespaces():
     )
 
 
+def use_memory_filesystem(size="4g"):
+    """Put the later temporary files on a private tmpfs, where no sync waits for the writes of other programs."""
+    run_shell(f"mount -t tmpfs -o size={size},nr_inodes=0 tmpfs /dev/shm")
+    tempfile.tempdir = "/dev/shm"
+
+
 def run_shell(script, prefix=()):
     return subprocess.check_output([*prefix, "sh", "-ec", script], text=True)
 

@@ -29,6 +29,7 @@ for name in [*followers[slow_count:][: get_parameter("STOPPED_COUNT", 1)], leade
     cluster.kill_server(name)
 killed_at = time.monotonic()
 while not (new_leader := cluster.get_leader()) and time.monotonic() - killed_at < 60:
-    time.sleep(1)
-print(cluster.get_replica_states())
-exit_with_verdict(time.monotonic() - killed_at > 15, f"leader {new_leader} after {time.monotonic() - killed_at:.0f} s")
+    time.sleep(0.1)
+duration_s = time.monotonic() - killed_at
+print(f"{duration_s:.1f} s without a leader:", cluster.get_replica_states())
+exit_with_verdict(duration_s > 15, f"leader {new_leader} after {duration_s:.0f} s")

@@ -13,9 +13,9 @@ import itertools
 import signal
 import time
 
-from harness.recorder import Host, generate_bytes, run_shell, wait_for_runs, wait_until
+from harness.recorder import Host, enter_namespaces, generate_bytes, run_shell, use_memory_filesystem, wait_for_runs, wait_until
 from harness.script import exit_with_verdict, get_parameter
-from harness.storage import start_cluster
+from harness.storage import StorageCluster
 
 MB = 1_000_000
 
@@ -55,9 +55,9 @@ def check_shared_source(name, runs, kills_leader=False, is_steady=True):
         status = cluster.get_status()
         samples.append((time.monotonic(), status))
         time.sleep(0.5)
-    ended_at = time.monotonic()
     wait_for_runs(runs, 10)
     assert all(run.process.returncode == 0 for run in runs), "a download has failed"
+    ended_at = max(run.get_summary()["seen_at"] for run in runs)
     rate_ratios, time_ratios = [], []
     for sampled_at, status in samples:
         if ended_at - sampled_at > 6:
@@ -92,7 +92,9 @@ def check_failed_holder(name, signal_number):
     wait_for_runs([run], 10)
 
 
-cluster, problems = start_cluster(), set()
+enter_namespaces()
+use_memory_filesystem()
+cluster, problems = StorageCluster(), set()
 variants = get_parameter("VARIANT", "shared short relay link kill").split()
 for variant, sizes in (("shared", [(1 + index % 4) * MB for index in range(24)]), ("short", [2 * MB] * 24)):
     if variant in variants:
