@@ -1,6 +1,7 @@
 """No module of the package may import, directly or through others, a module that imports it."""
 
 import ast
+import gc
 import graphlib
 from collections.abc import Iterator
 from importlib.util import resolve_name
@@ -11,9 +12,18 @@ import pytest
 import cep
 
 
+def parse_source(source: str) -> ast.Module:
+    """In Python 3.11, `ast.parse` raises `SystemError` if a finalizer calls it meanwhile."""
+    gc.disable()
+    try:
+        return ast.parse(source)
+    finally:
+        gc.enable()
+
+
 def iter_imported_names(source: str, package: str) -> Iterator[str]:
     """Yields the dotted names of all imports, also of those in functions and for type checkers."""
-    for node in ast.walk(ast.parse(source)):
+    for node in ast.walk(parse_source(source)):
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
