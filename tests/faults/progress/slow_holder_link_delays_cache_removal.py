@@ -15,17 +15,7 @@ import sys
 import threading
 import time
 
-from harness.recorder import (
-    MIB,
-    Cluster,
-    Host,
-    check_runs,
-    enter_namespaces,
-    generate_bytes,
-    run_shell,
-    use_memory_filesystem,
-    wait_for_runs,
-)
+from harness.recorder import MIB, Cluster, Host, check_runs, enter_namespaces, generate_bytes, run_shell, wait_for_runs
 from harness.script import IS_CONTROL, get_parameter
 
 HOLDER_COUNT, WORKER_COUNT, WORKER_HOST_COUNT = 6, get_parameter("WORKER_COUNT", 96), 12
@@ -56,7 +46,6 @@ def iter_progress_times(run):
 
 
 enter_namespaces()
-use_memory_filesystem()
 cluster, data = Cluster(), generate_bytes(CACHED_BYTES + HOLDER_COUNT * PART_BYTES)
 # With ARP, the second bridge would answer for the schedulers, whose packets would then bypass the link.
 run_shell(

@@ -12,6 +12,7 @@ use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, watch};
 
+use super::pre_votes::PreVoteGrant;
 use super::{
     contact::ContactHistory,
     epoch::EpochTracker,
@@ -35,6 +36,7 @@ pub(super) struct ReplicaContext {
     pub contacts: Mutex<ContactHistory>,
     /// Each vote request of a peer holds it for reading until the vote is durable.
     pub syncing_votes: RwLock<()>,
+    pub pre_vote_grant: Mutex<PreVoteGrant>,
     /// Signals that the current snapshot is unusable and must be rebuilt.
     pub snapshot_request: Notify,
     /// The address of the status page, if there is one.
@@ -80,6 +82,7 @@ impl ReplicaContext {
             epochs,
             contacts: Mutex::new(ContactHistory::new(Instant::now())),
             syncing_votes: RwLock::default(),
+            pre_vote_grant: Mutex::default(),
             snapshot_request: Notify::new(),
             http_address: OnceLock::new(),
         }

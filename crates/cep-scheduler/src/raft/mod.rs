@@ -13,6 +13,7 @@ mod monitor;
 mod moves;
 mod network;
 mod operator;
+mod pre_votes;
 mod probing;
 mod replacement;
 mod replica;

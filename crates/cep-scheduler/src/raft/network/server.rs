@@ -1,5 +1,7 @@
 //! The receiving side of the Raft service. It enforces the recovery rule on inbound requests.
 
+use std::time::Instant;
+
 use cep_transport::{Connection, Service};
 use openraft::raft::VoteResponse;
 
@@ -129,19 +131,23 @@ impl RequestHandler<'_> {
             Request::PreVote(request, history) => {
                 let raft = replica.wait_for_raft().await?;
                 context.check_candidate(&request, &history)?;
+                let refusal = Response::Vote(VoteResponse::new(decode_term(0), None, false));
                 // Another term would void the vote for which a candidate is waiting.
                 if context.syncing_votes.try_write().is_err() {
-                    return Ok(Response::Vote(VoteResponse::new(
-                        decode_term(0),
-                        None,
-                        false,
-                    )));
+                    return Ok(refusal);
                 }
-                Response::Vote(
-                    raft.pre_vote(request)
-                        .await
-                        .map_err(RpcRefusal::from_failure)?,
-                )
+                let candidate = request.vote.leader_id.node_id;
+                let response = (raft.pre_vote(request).await).map_err(RpcRefusal::from_failure)?;
+                let try_grant = || {
+                    context
+                        .pre_vote_grant
+                        .lock()
+                        .try_grant(Instant::now(), candidate)
+                };
+                match response.vote_granted && !try_grant() {
+                    true => refusal,
+                    false => Response::Vote(response),
+                }
             }
             Request::Vote(request, history) => {
                 let raft = replica.wait_for_raft().await?;
