@@ -55,6 +55,8 @@ pub struct PathState {
     /// kernel also acknowledges while its process is paused, and while its window is zero.
     pub unacknowledged_duration: Option<Duration>,
     pub min_round_trip: Duration,
+    /// By how much the smoothed round trip exceeds the shortest.
+    pub queue_delay: Duration,
 }
 
 /// Returns the state of the path of a connected `socket`.
@@ -73,6 +75,7 @@ pub fn get_path_state(socket: impl AsFd) -> io::Result<PathState> {
     let is_repeating = info.tcpi_retransmits > 0 || info.tcpi_probes > 0;
     Ok(PathState {
         min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+        queue_delay: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         received_bytes: info.tcpi_bytes_received,
         unacknowledged_duration: is_repeating
             .then(|| Duration::from_millis(info.tcpi_last_ack_recv.into())),

@@ -35,6 +35,17 @@ const MAX_HEARTBEAT_BACKLOG_BYTES: u64 = 1 << 10;
 /// A holder asks for a replica's clock at this interval. Each answer costs its uplink an acknowledgement.
 const CLOCK_LIFETIME: Duration = Duration::from_secs(4);
 
+/// A path that delays packets by this much is congested. It exceeds the longest delayed acknowledgement.
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(250);
+
+/// Returns whether the heartbeats on `stream` wait in a queue.
+fn has_queue(stream: &SharedStream) -> std::io::Result<bool> {
+    stream.with_socket(|socket| {
+        Ok(count_undelivered_bytes(socket)? > 0
+            || get_path_state(socket)?.queue_delay >= MIN_QUEUE_DELAY)
+    })
+}
+
 /// The liveness queries of one receiver.
 pub struct LivenessWatcher {
     client: SchedulerClient,
@@ -163,7 +174,7 @@ impl ReplicaAddresses {
                         return Err(Error::Idle(TUNNEL_SILENCE_TIMEOUT));
                     }
                     // Heartbeats are a sixth of a link of 12 kB/s, so a path with a queue gets every other one.
-                    is_skipped = !is_skipped && clock.is_some() && writer.get_ref().with_socket(|socket| count_undelivered_bytes(socket))? > 0;
+                    is_skipped = !is_skipped && clock.is_some() && has_queue(writer.get_ref())?;
                     if !is_skipped && let Some(mut heartbeat) = get_heartbeat() {
                         heartbeat.sent_at = clock.map(|(time, received_at)| time + received_at.elapsed());
                         heartbeat.needs_clock = replica.is_tunneled || clock.is_none_or(|(_, received_at)| received_at.elapsed() >= CLOCK_LIFETIME);
