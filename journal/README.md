@@ -119,6 +119,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 
 - [The black-box checker](chaos-checker.md)
 - [The promises, checked through every interface](promise-check.md)
+- [Flaky tests, their causes and their margins](flaky-tests.md)
 - [The fault simulation](fault-simulation.md)
 - [Fuzzing, and the old release's tests](fuzzing.md)
 - [Checking every fsync against a power loss](power-loss.md)

@@ -1,0 +1,40 @@
+# Flaky tests
+
+**Problem.** Two runs of the CI each failed on one test that had passed locally. The suite has about 530 fault scripts, so a failure rate of 0.1% each would fail 40% of the runs.
+
+## Method
+
+The scripts ran 12 to 24 at a time on 10 cores, beside builds that shared the disk. That is 1.2 to 5 times the CI's density.
+
+| Method | What it found |
+|---|---|
+| Repeating the whole suite | The fork, the seal's race and the election with a missed entry |
+| Repeating one script, and keeping the servers' logs | The panic, which two earlier analyses had attributed to descriptors |
+| Rewriting every `<` and `>` of a copy of the tests so that it logs its closest operands | The two candidates, at 14.2 s of 15, before that script had ever failed |
+
+## Faults of the product
+
+| Test | Rate before | Cause | Change | After |
+|---|---|---|---|---|
+| `cache_memory_grows_per_thread.py` | 3 of 6; 126 to 179 MiB of 160 | Each thread's arena keeps up to 32 MiB at its end, which `malloc_trim` releases only for the main arena. Responses also waited for the disk beside their cached copy | Large blocks have mappings of their own, of which 8 are kept for reuse. The disk gets that copy | 99 to 113 MiB in 7 runs. The two changes were not measured apart, nor was their CPU time |
+| `concurrent_streams_exceed_hard_descriptor_limit.py` | 3 of 34 | **A node panicked.** A stopped receiver checked its holders against a new monitor, whose clock starts at zero. Any stage, agent or client could do that after a late event | It skips the check | `stopped_receiver_outlasts_its_next_check` |
+| `fork_during_dataset_read_hangs_child.py` | 1 of 5; 3 of 3 with a switch interval of 10 µs | The child inherited a global lock of xarray's `CachingFileManager` | `open_output` has a handle of its own | See the runs below |
+| `status_rates_are_wrong.py`, the finish time | Up to 1.24 of 1.25 | The held bytes were up to 1 s old, and rounding adds 0.5 s, of as little as 6 s | The leader subtracts what has arrived since the report | At most 1.13 |
+| The same, the reason | 0 of 32 here; 10 to 30% at a higher load | The search for a saturated node ended at a relay that had completed the cell | A worker within 5 s of its relays is limited by the saturated node that has their missing cells | 24 wrong samples in the link model before, and under 5 after |
+| `two_candidates_outrun_slow_voter.py` | 1 of about 80, with 17 s | Two candidates got their pre-votes 1 ms apart, and the slow voter synced a vote for each | A voter grants only one candidate's pre-vote within 100 ms | 0 of 60, which is too few to show the gain |
+
+## Faults of the tests
+
+| Test | Fault | Change |
+|---|---|---|
+| `seal_misses_write_in_progress.py` | The publisher raced a write of 768 MiB | The write blocks on its buffer. It fails with e2b03d5 |
+| Four scripts that interrupt a publisher | Many cores hash 1 GiB in a small fraction of a second. Found by reading | One thread hashes |
+| All scripts that pin processes | They all chose the same last cores | Each starts at a random core |
+| `status_rates_are_wrong.py` | Syncs that waited for other programs changed the true rate. Its end was that of the next poll | A tmpfs, and the time of the last summary |
+| `two_candidates_outrun_slow_voter.py` | Up to 1.2 s of polling counted as the election | It polls every 0.1 s |
+| `retired_machine_forms_second_majority.py` | The replica that must win could miss an entry | It waits for equal logs |
+| Three tests of `cluster/agent.rs` | They needed a sync to end within 2 s | Two wait for received bytes, and one downloads more slowly |
+| `test_import_cycles.py` | A finalizer reentered `ast.parse` | No collection meanwhile |
+
+The CI also calls `sync` after its builds. One stall of the disk had failed five Rust tests and three scripts within 30 s.
+
