@@ -30,8 +30,10 @@ def print_line(**fields: object) -> None:
 
 
 def describe_report(message: str, ranges: Iterable[cep.UnavailableRange]) -> dict[str, Any]:
+    # A cause can follow the holders, and quotes a file name.
+    holders = message.partition("holders:")[2].partition(";")[0]
     return {
-        "nodes": re.findall(r'"([^"]+)"', message.partition("holders:")[2]),
+        "nodes": re.findall(r'"([^"]+)"', holders),
         "unavailable": [entry._asdict() for entry in ranges],
     }
 
