@@ -26,10 +26,21 @@ the latest, while pairs of faults occur. A model that had written none of the pr
 | A Python download beside two limited tasks of its host | 30 s, and it ended together with one of them | Known issue. A script gave 4.5 s, also with d4e35c2, against 0.6 s on another host and 0.2 s if the slow tasks have `--no-relay`. The check had called it silent, because it did not yet read `get_statistics` |
 | The metrics of a leader, just after an isolation of 1.9 s | It counted a healthy node's bytes as unavailable, 0.14 s before it learned of its successor, to which the node had moved | Known issue. The check now skips the metrics of a scheduler for 3 s after its own fault |
 | Chaos: 8 false reports, and 10 s without a line | A probe beside the run waited 12 s for `fsync`. The restarted holders logged their start only after that, and the killed worker could not exit | The machine. The reports were unconfirmed, and withdrawn 5 s later |
-| Chaos: a Python read through the agent, of a paused holder | `RetryError` with the ranges 4 s after its report, although a leader confirmed that loss to others meanwhile | Not diagnosed. Another request still had an unconfirmed report of that holder, so a relay may have been busy. Known issue |
+| Chaos: three Python reads, all through an agent | `RetryError` with the ranges, although there was a majority. In the first, a leader confirmed that loss to others during the 4 s after its report | Not diagnosed. Known issue |
 | Chaos: the checker could not delete a directory, `Directory not empty` | A Python download had returned 0.3 s before, and a new cluster epoch had begun 0.4 s before | Probably the transfer, which still relays, stored that epoch in its state directory. Not reproduced. Known issue |
 
-Two further violations were errors of the checks. One did not notice that it had killed a download itself, and the other took a file name in a message for a holder.
+The checks had errors too. One did not notice that it had killed a download itself. The other took a file name in a Python error for a holder, 13 times.
+
+## Runs
+
+| Commit | Chaos: faults, violations | Every interface: runs, faults, violations |
+|---|---|---|
+| 48169c77 | 13,574; 1 | 8; 240; 37 |
+| eac2bf7a with the first two fixes | 7,139; 10 | 6; 229; 2. Two more runs had the crash |
+| bb2e8493 | 10,082; 3 | 7; 225; 1 |
+| 021060e5 | 2,826; 14 | 3; 90; 0 |
+
+The machine had up to 1,500 runnable threads on 32 cores. Only the last 5,942 faults of the chaos checker had Python clients.
 
 ## The promises
 
@@ -39,7 +50,7 @@ The README and `docs/` of 48169c77 are the source. The promises of earlier relea
 | Area | Promise | Check | Result |
 |---|---|---|---|
 | Brief | Every byte matches the named version | Both | Held |
-| | An acknowledged request survives a minority, and is answered | Both | Held. One stream exceeded the checker's 150 s, and one read raised `RetryError` for lost bytes |
+| | An acknowledged request survives a minority, and is answered | Both | Held. One stream exceeded the checker's 150 s, and three reads raised `RetryError` for lost bytes |
 | | Exact coverage | Both | Held |
 | | A report within 30 s, never faked, and no silent hang | Both | One silence of 30.9 s, fixed |
 | | Durable bytes are not sent again | Both | Held |
