@@ -38,3 +38,31 @@ The scripts ran 12 to 24 at a time on 10 cores, beside builds that shared the di
 
 The CI also calls `sync` after its builds. One stall of the disk had failed five Rust tests and three scripts within 30 s.
 
+## Not fixed: `probes_fill_slow_holder_link.py`
+
+It needs half of the link to carry payload, and is now `intermittent`. Its limit is unchanged.
+
+| Build | Runs | Below 50% | Median | Lowest |
+|---|---|---|---|---|
+| Before | 68 | 6 | 59% | 36% |
+| A holder also skips every other heartbeat while its round trip exceeds the shortest by 250 ms | 42 | 2 | 64% | 39% |
+
+The change was kept, but **the guess that a higher mean would remove the failures was wrong**: they are a second mode. Captures of three slow runs show a full link, on which
+one holder sends no data for 15 to 45 s. It then gets 12 to 97 SYNs in 5 s, in place of at most 2. Probably its only connection backs off after drops, and the gate counts the holder as
+unresponsive after 13 s. Its own byte counter does not move either, so the leader cannot tell that from a hang. An untried fix: the holder reports that its kernel is retransmitting.
+A tmpfs for the outputs did not help: 5 of 24 runs were below 51%.
+
+Its three siblings with a long queue have a chaotic start too. The two with a pause had 54 to 63% in 41 runs, and the third at least 61%.
+
+## The smallest margins that remain
+
+| Test | Measured | Limit |
+|---|---|---|
+| `scheduler_pause_collapses_slow_holder_link.py` and the one with a long pause | Mean 58%, standard deviation 2.2 | 50% |
+| `two_candidates_outrun_slow_voter.py` | 12.9 to 13.4 s. One more sync takes 3.5 s | 15 s |
+| `slow_disk_election_load.py` | 11 s, or 13 s in a fifth of 144 elections | 15 s |
+| `thread_limit_delays_report.py`, `workers_without_route_wait_for_each_other.py` | 25 s, and up to 28 s under overload | 30 s |
+| Scripts that limit a stall | 25.7 s | 30 s |
+| `finish_time_ignores_slowest_link.py` | 0.90 to 1.13, and once 0.51 under overload, which was not traced | 0.75 to 1.25 |
+| Two tests of direct reads in `cluster/cache.rs` | They failed once under overload. A referral has 250 ms | 2.5 copies |
+| `test_concurrent_reads_are_merged` | 21 to 394 pulls | 499 |
