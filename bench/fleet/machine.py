@@ -11,10 +11,13 @@ import sys
 sys.dont_write_bytecode = True
 
 import argparse
+import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -33,6 +36,8 @@ from workload import Holder, Worker, Workload, count_bytes, expand_selection, lo
 SCHEDULER_COUNT = 3
 PEER_PORT = 8000
 VERSION_NAME = "fleet@v1"
+FAILED_HOLDER_INTERVAL, FAILED_HOST_INTERVAL = 50, 100
+SERVER_OUTAGE_S = 10
 
 
 @dataclass(frozen=True)
@@ -81,8 +86,21 @@ class Machine:
             process = subprocess.Popen(command, stdout=log, stderr=log)
         (self.directory / "pid").write_text(str(process.pid))
 
+    def kill_service(self) -> None:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            os.kill(int((self.directory / "pid").read_text()), signal.SIGKILL)
+
+    def is_fault_target(self) -> bool:
+        """Return whether this is the leader, or among 2% of the holders or 1% of the hosts."""
+        index = self.arguments.index
+        if self.role != "scheduler":
+            return index % (FAILED_HOLDER_INTERVAL if self.holder else FAILED_HOST_INTERVAL) == 25
+        status = subprocess.check_output(self.build_command("reader", "status", "--json"))
+        return bool(json.loads(status)["leader"] == f"scheduler-{index}")
+
     def write_record(self, name: str, record: dict[str, Any]) -> None:
-        record |= {"index": self.arguments.index, "role": self.role, "core_count": os.cpu_count()}
+        record = {"index": self.arguments.index, "role": self.role, **record}
+        record["core_count"] = os.cpu_count()
         path = self.arguments.output_directory / f"{name}.json"
         path.write_text(json.dumps(record, separators=(",", ":")))
 
@@ -117,6 +135,22 @@ def calibrate_machine(machine: Machine) -> None:
     machine.write_record("calibration", record)
 
 
+def restart_service(machine: Machine) -> None:
+    """Empty the cache of a node or an agent, so that runs are independent."""
+    if machine.role != "scheduler":
+        machine.kill_service()
+        time.sleep(1)
+        shutil.rmtree(machine.directory / "state" / "cache", ignore_errors=True)
+        machine.start_service()
+
+
+def interrupt_server(machine: Machine, fault_time: float) -> None:
+    sleep_until(fault_time)
+    machine.kill_service()
+    time.sleep(SERVER_OUTAGE_S)
+    machine.start_service()
+
+
 def run_workload(machine: Machine) -> None:
     """Run a host's tasks, and sample the machine. Outputs are checked after the common end."""
     arguments, workers, directory = (
@@ -133,20 +167,29 @@ def run_workload(machine: Machine) -> None:
         tasks.add_task(worker, [*command, machine.format_listen_option(index + 1)])
     small_reader = SmallReader(command, machine.workload)
     sampler = Sampler(arguments.start_time, machine.directory / "pid", tasks.count_states)
+    has_fault = arguments.fault_at_s is not None and machine.is_fault_target()
+    fault_time = arguments.start_time + arguments.fault_at_s if has_fault else end_time
     sleep_until(arguments.start_time)
     sampler.start()
     if workers:
         small_reader.start()
-        tasks.run_tasks(end_time)
+        tasks.run_tasks(fault_time)
+        if has_fault:
+            machine.kill_service()
         small_reader.stop()
+    elif has_fault:
+        threading.Thread(target=interrupt_server, args=(machine, fault_time)).start()
     sleep_until(end_time)
     record = {**sampler.stop(), "small_reads_s": small_reader.durations_s}
+    if workers and has_fault:
+        record["role"] = "failed host"
     machine.write_record(arguments.label, record | tasks.check_outputs(machine.workload.seed))
 
 
 ACTIONS: dict[str, Callable[[Machine], None]] = {
     "publish": publish_data,
     "start": Machine.start_service,
+    "restart": restart_service,
     "calibrate": calibrate_machine,
     "run": run_workload,
 }
@@ -165,6 +208,7 @@ def main() -> None:
     add("--output-directory", type=Path, required=True)
     add("--start-time", type=float, default=time.time(), help="in seconds since the Unix epoch")
     add("--duration-s", type=float, default=10)
+    add("--fault-at-s", type=float, help="kill the leader, 2%% of the holders and 1%% of the hosts")
     add("--label", default="run", help="the name of the record")
     arguments = parser.parse_args()
     names, workload = arguments.hosts.read_text().split(), load_workload(arguments.workload)
