@@ -125,6 +125,9 @@ So the faults no longer slow the median host, where they had cost 1.8 times. No 
 **The question for many machines.** After the leader, 1% of the hosts and 2% of the holders fail at the peak, does throughput return, or do handshakes and incast
 sustain an overload? With 100 hosts it returned, but the leader's thread was half idle there. The model saturates that thread at about 300 hosts, so this is the smallest cluster that can show an overload.
 
+**A second question.** Hosts waited for 42% of the time, and two holders sent 19 GB each, where the model has 5 GB. Is the cause the leader's thread, or that agents evict what they should relay?
+The model has no evictions, and 100 hosts are limited by their cores.
+
 ## What stands in the way
 
 1. **The hosts' cores.** From 5 to 19 s the median host has under 6% idle time. It uses 38 CPU seconds in all, and its agent 9 of them. The controls on the same machines explain 22:
