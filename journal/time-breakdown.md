@@ -127,12 +127,39 @@ sustain an overload? With 100 hosts it returned, but the leader's thread was hal
 
 **A second question.** Hosts waited for 42% of the time, and two holders sent 19 GB each, where the model has 5 GB. Is the cause the leader's thread, or that agents evict what they should relay?
 The model has no evictions, and 100 hosts are limited by their cores.
+Once the evictions no longer saturate the leader, do stages relieve the two holders?
+
+The first two columns are commit 48169c77 with seed 4103. The others have [the fix for evictions](evicting-agents.md), no LTO, seed 4207 and other machines. Each column is one run.
+The faults come at 12 s: the leader, 2 of 120 holders and 3 hosts are killed, and the servers start again 10 s later.
+
+| | Before | With faults | After the fix | Again | With faults |
+|---|---|---|---|---|---|
+| Limit (link; CPU 6.2 s) | 7.6 s | 7.6 s | 7.9 s | 7.9 s | 7.9 s |
+| Makespan; over the limit | 53.3 s; 7.0 | 57.8 s; 7.6 | Over 55 s, on 3 hosts | **50.2 s; 6.4** | **63.8 s; 8.1** |
+| Hosts with all tasks acknowledged: 50% / 90% / last, s | 3.5 / 3.9 / 3.9 | 3.1 / 3.4 / 3.5 | 3.5 / 4.0 / 4.1 | 3.9 / 4.2 / 4.4 | 3.5 / 4.0 / 4.4 |
+| With a first byte for all tasks | 38.9 / 44.3 / 50.8 | 35.3 / 47.2 / 53.3 | 33.4 / 40.6 / over 55 | 29.8 / 33.3 / 48.0 | 28.8 / 39.8 / 58.6 |
+| With all tasks complete | 45.9 / 49.2 / 53.3 | 45.5 / 49.3 / 57.8 | 42.8 / 44.8 / over 55 | 36.1 / 37.8 / 50.2 | 37.3 / 42.4 / 63.8 |
+| One task: p50 / p99, s | 34.2 / 49.6 | 31.3 / 50.9 | 27.8 / 47.3 | 24.7 / 37.8 | 26.3 / 44.9 |
+| One small read: p50 / p99, s | 0.27 / 2.4 | 0.19 / 2.7 | 0.17 / 2.8 | 0.17 / 3.1 | 0.15 / 2.8 |
+| Hosts' cores up to the 90%: computing, kernel, disk, hypervisor | 10, 29, 0, 10% | 10, 25, 0, 9% | 11, 30, 0, 10% | 13, 29, 0, 10% | 12, 26, 0, 10% |
+| Waiting for sources; for the acknowledgement; finished | 42; 2; 7% | 44; 2; 10% | 39; 3; 6% | 39; 4; 5% | 37; 3; 12% |
+| The hypervisor's share of the last 3% of the hosts | 14% | 13% | 30% | 26% | 20% |
+| The leader's busiest thread | 79% | Over 90% after the election | 77% | 77% | 80% |
+
+**The faults cause no lasting overload.** In the second column, the median host's rate fell from 88 to 24 MB/s during the election, and was 82 MB/s three seconds later.
+Half of the hosts were complete as early as without faults. With the rejected stages they were 10 s later, which is not traced. No checked output was wrong, no task failed, and no task
+reported an unavailable range. A host's link carried 1.04 to 1.05 copies of its distinct bytes.
+
+**The targets are missed:** 1.25 times the limit, and 1.5 with faults. After the fix, the last hosts were slower machines with the same work. Plain TCP reached 177 to 213 MB/s there, against 295.
+
+With more than 256 machines, the tunnels can delay the first packet to a new peer by seconds. That is part of every figure here, and was not measured apart.
 
 ## What stands in the way
 
-1. **The hosts' cores.** From 5 to 19 s the median host has under 6% idle time. It uses 38 CPU seconds in all, and its agent 9 of them. The controls on the same machines explain 22:
+1. **The leader's thread, from about 300 hosts.** It is saturated for most of the job, with a flat profile, and hosts wait for 39% of the time. With the least effort, its searches find few relays.
+2. **The holders of the hot region** therefore send 13 to 18 GB each, at the rate of their cores. The hot bytes are left for the end, which takes about 10 s.
+3. **The hosts' cores.** With 100 hosts, the median host has under 6% idle time from 5 to 19 s. It uses 38 CPU seconds in all, and its agent 9 of them. The controls on the same machines explain 22:
    13.4 for plain TCP through the tunnel, 8.4 for plain writes to new pages, and 0.7 for cryptography. The limit counts only 1.6 for those writes, their cost on used pages.
-   In one host's profile, allocating and zeroing pages takes a fifth of all samples, and hashing and copying by cep 5%.
-2. **The slowest machine.** Its own cores must receive and write its outputs, so no schedule can move that work.
-3. **The busiest holder** sends 400 MB/s with saturated cores until the median host is done. Hosts relay only a fifth of what they receive. Once they are faster, it will be the limit.
-4. **The leader at full size.** In the model, 1,000 hosts with this short job still saturate it. Larger clusters were not run: they have the same two cores per host.
+   In one host's profile, allocating and zeroing pages takes a fifth of all samples, and hashing and copying by cep 5%. So these machines cannot come closer than about 2.4 times the limit.
+4. **The slowest machine.** Its own cores must receive and write its outputs, so no schedule can move that work.
+5. **The start.** 38,400 acknowledgements take 4 s, and the hosts reach their full rate only after 6 s.

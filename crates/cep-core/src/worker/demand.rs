@@ -39,6 +39,8 @@ impl Worker {
         restored
             .iter()
             .for_each(|range| state.dormant.remove(range));
+        // The bounds of an evicted block can include missing positions, which the leader knows already.
+        let restored = restored.subtract(&coverage.intersect_missing(&restored));
         let keep_selected = |set: &RangeSet| -> RangeSet {
             let parts = set.iter().flat_map(|range| coverage.positions.split(range));
             parts

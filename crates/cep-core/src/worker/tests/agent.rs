@@ -1,7 +1,8 @@
-//! The loss of a holder whose bytes are in the cache of an agent.
+//! The receiver of an agent: evictions, and the loss of a holder whose bytes are in its cache.
 
 use super::*;
 use crate::monitor::QUERY_INTERVAL;
+use crate::worker::reporter::ReportKind;
 
 /// Returns the receiver of an agent that has cached everything, and whose tasks have ended long ago.
 fn create_idle_receiver() -> (Scenario, Demand) {
@@ -89,4 +90,34 @@ fn report_of_a_task_is_withdrawn_when_its_agent_vouches_again() {
 
     assert_eq!(scenario.worker.list_unavailable(), []);
     assert_eq!(count_announcements(&scenario), announcement_count + 1);
+}
+
+#[test]
+fn eviction_causes_a_snapshot_only_if_a_task_needs_the_evicted_leaves() {
+    let mut scenario = Scenario::new();
+    let all = scenario.worker.coverage.get_missing();
+    let set_needed = |scenario: &mut Scenario, needed| {
+        scenario.worker.set_demand(Demand {
+            needed,
+            ..Demand::default()
+        });
+        let report = scenario.worker.get_next_report();
+        matches!(report, Some((ReportKind::Snapshot, Duration::ZERO)))
+    };
+    set_needed(&mut scenario, all.clone());
+    scenario.run(Duration::from_millis(100), &serve_all);
+    // A block has the first and the last selected run of a segment, and its task has taken them.
+    let leaves = scenario.layout.get_selected_leaves(0, 0..FILE_BYTES);
+    let ends = [leaves.iter().next(), leaves.iter().next_back()];
+    let block = RangeSet::from_iter(ends.into_iter().flatten());
+    scenario.worker.handle_cached(0, &block);
+    let remaining = scenario.worker.coverage.get_missing();
+    assert_ne!(remaining, all);
+
+    scenario.worker.handle_evicted(0, &block.bounds().unwrap());
+
+    assert!(!set_needed(&mut scenario, remaining.clone()));
+    assert_eq!(scenario.worker.coverage.get_missing(), remaining);
+    assert!(set_needed(&mut scenario, all));
+    assert!(scenario.worker.coverage.get_missing().count() > remaining.count());
 }
