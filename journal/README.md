@@ -110,6 +110,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 ## Operation
 
 - [Revocation of credentials](revocation.md)
+- [Access rules and the log of changes](access-rules.md)
 - [Naming the limiting resource](status-page.md)
 - [Default addresses](default-addresses.md)
 - [Readers choose among a node's addresses](node-addresses.md)

@@ -1,15 +1,17 @@
 //! The agent acts for each task with that task's credential, so that it has no rights of its own to lend.
 //!
 //! The tasks of one credential share a session, a pool and receivers. They get nothing from the cache
-//! before a leader has accepted the credential, after the replicas have refused it, or after its expiry.
+//! before a leader has accepted the credential, after the replicas have refused it, or after its expiry,
+//! and nothing of a version that the grants deny to it. All credentials share one table of grants.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use cep_layout::VersionId;
 use cep_peer::internal::Pool;
 use cep_session::{Error, SchedulerClient};
-use cep_transport::Config;
+use cep_transport::{Config, Endpoint};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
@@ -37,8 +39,9 @@ pub(crate) struct Credential {
 }
 
 impl Credential {
-    fn new(host: Arc<Host>, config: &Config) -> Result<Arc<Self>, Error> {
-        let client = SchedulerClient::new(config)?.with_location(host.peer.location.clone());
+    fn new(host: Arc<Host>, config: &Config, endpoint: Endpoint) -> Result<Arc<Self>, Error> {
+        let client = SchedulerClient::with_endpoint(config, endpoint)
+            .with_location(host.peer.location.clone());
         let (pool, refusal) = (Pool::new(&client), CancellationToken::new());
         let (watcher, token) = (client.clone(), refusal.clone());
         let expires_at = config.get_expiry().map_err(Error::invalid)?;
@@ -67,6 +70,12 @@ impl Credential {
         }))
     }
 
+    /// Returns whether its tasks may get bytes of `version` now.
+    pub fn may_read(&self, version: VersionId) -> bool {
+        let endpoint = self.client.endpoint();
+        (endpoint.grants().get_known()).permits_read(endpoint.identity(), version)
+    }
+
     /// Returns once any leader has accepted the credential.
     pub async fn wait_for_acceptance(&self) -> Result<(), Error> {
         let acceptance = self
@@ -93,7 +102,7 @@ pub(crate) struct Credentials {
 
 impl Credentials {
     pub fn new(host: Arc<Host>, config: &Config) -> Result<Self, Error> {
-        let own = Credential::new(host, config)?;
+        let own = Credential::new(host, config, Endpoint::new(config).map_err(Error::other)?)?;
         let entry = (cep_messages::encode(config), (own.clone(), Instant::now()));
         let table = Mutex::new([entry].into_iter().collect());
         Ok(Self { own, table })
@@ -128,7 +137,9 @@ impl Credentials {
                 "{MAX_CREDENTIAL_COUNT} credentials are in use"
             )));
         }
-        let credential = Credential::new(self.own.host.clone(), &config)?;
+        let endpoint = Endpoint::new(&config).map_err(Error::other)?;
+        let endpoint = endpoint.with_grants_of(self.own.client.endpoint());
+        let credential = Credential::new(self.own.host.clone(), &config, endpoint)?;
         table.insert(encoded.to_vec(), (credential.clone(), Instant::now()));
         Ok(credential)
     }

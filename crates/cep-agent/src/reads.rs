@@ -67,10 +67,14 @@ async fn read_block(credential: &Arc<Credential>, request: ReadRequest) -> (Read
     (credential.host.read_versions).record_read(request.catalog_id, request.version);
     let (request, mut counts) = (Arc::new(request), FetchCounts::default());
     let offsets = Tree::new(&request.segment.extent).get_offsets(&request.leaves);
-    let blocks = match get_leaves(&offsets) == request.leaves {
+    let may_read = || credential.may_read(request.version);
+    let blocks = match get_leaves(&offsets) == request.leaves && may_read() {
         true => collect_blocks(credential, &request, &mut counts).await,
         false => Err(FetchRefusal::Exhausted),
     };
+    // The grants may have changed during the fetch.
+    let blocks =
+        blocks.and_then(|blocks| may_read().then_some(blocks).ok_or(FetchRefusal::Exhausted));
     let data = blocks.map(|blocks| {
         let mut data = Vec::new();
         let Ok(()) = BlockList::new(&collect_contents(&blocks)).read_bytes(&offsets, &mut data);

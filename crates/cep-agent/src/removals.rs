@@ -33,7 +33,12 @@ pub(crate) async fn forget_removed_versions(host: &Host, client: &SchedulerClien
                 CatalogReply::Records(page) => page.segments,
                 _ => Vec::new(),
             });
-            if is_removed(&cached, records) {
+            // The agent's own credential need not be a reader. It is told only of a removal.
+            let is_denied = records
+                .as_ref()
+                .is_err_and(|it| it.kind() != ErrorKind::NotFound)
+                && client.check_access(version).is_err();
+            if !is_denied && is_removed(&cached, records) {
                 cache.remove_version(version);
             }
         }

@@ -1,5 +1,6 @@
 //! State machines of schedulers and peers, without I/O.
 
+pub mod access;
 pub mod catalog;
 pub mod counter_history;
 pub mod fair_queue;

@@ -7,11 +7,12 @@ mod format_4;
 
 use cep_layout::PeerId;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
-use cep_messages::log::{Applied, Command, CommandResult, RequestCommand};
-use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
+use cep_messages::log::{Applied, Author, Change, Command, CommandResult, RequestCommand};
+use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations, UnixMilliseconds};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
+use crate::access::{AccessState, describe_change};
 use crate::catalog::Catalog;
 use crate::nodes::NodeTable;
 use crate::requests::RequestTable;
@@ -27,6 +28,7 @@ pub struct ClusterState {
     pub nodes: NodeTable,
     pub requests: RequestTable,
     pub revoked_credentials: Revocations,
+    pub access: AccessState,
 }
 
 impl ClusterState {
@@ -82,6 +84,49 @@ impl ClusterState {
                 self.revoked_credentials.insert(&name, time);
                 Ok(Applied::Done)
             }
+            Command::Authored {
+                author,
+                time,
+                change,
+            } => {
+                let action = describe_change(&self.catalog, &change);
+                let applied = self.apply_change(log_index, &author, time, change)?;
+                if let Some(action) = action {
+                    self.access.log.append_entry(time, &author.name, action);
+                }
+                Ok(applied)
+            }
+        }
+    }
+
+    fn apply_change(
+        &mut self,
+        log_index: u64,
+        author: &Author,
+        time: UnixMilliseconds,
+        change: Change,
+    ) -> CommandResult {
+        match change {
+            Change::Catalog(command) => {
+                let effect = (self.access).authorize_command(&self.catalog, author, &command)?;
+                let applied = self.apply(log_index, Command::Catalog(command))?;
+                if let Some(effect) = effect {
+                    (self.access).record_command(&self.catalog, author, time, effect);
+                }
+                Ok(applied)
+            }
+            Change::Dataset {
+                dataset,
+                settings,
+                access,
+            } => (self.access)
+                .change_dataset(&mut self.catalog, (author, time), dataset, settings, access)
+                .map(|reply| Applied::Catalog(Box::new(reply))),
+            Change::ForgetNode(node) => self.apply(log_index, Command::ForgetNode(node)),
+            Change::RevokeCredentials { name, time } => {
+                self.apply(log_index, Command::RevokeCredentials { name, time })
+            }
+            Change::IssueCredential { .. } => Ok(Applied::Done),
         }
     }
 

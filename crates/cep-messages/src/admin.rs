@@ -9,6 +9,7 @@ use std::time::Duration;
 use cep_layout::{CellId, Location, NodeId, PeerId, RangeSet, RequestId, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::access::ChangeEntry;
 use crate::cache::CacheSize;
 use crate::epoch::{Epoch, EpochRefusal};
 use crate::replication::{FileRange, NodeEntry, RunId};
@@ -67,6 +68,14 @@ pub enum AdminCall {
     ListNodes,
     /// Tells the leader the progress of a command. Needs the publisher or scheduler role.
     ReportCopyRun(RunId, CopyRunStatus),
+    /// Lists one page of the logged changes whose numbers exceed `after`.
+    ListChanges { after: u64 },
+    /// Logs that the credential `issuer` has issued another. Needs the scheduler role.
+    RecordCredential {
+        issuer: String,
+        name: String,
+        role: String,
+    },
 }
 
 /// Returns the first [`MAX_MESSAGE_LENGTH`] characters of `message`.
@@ -86,6 +95,8 @@ pub enum AdminReply {
     Revoked(UnixMilliseconds),
     LostCells(LostCells),
     Nodes(BTreeMap<NodeId, NodeEntry>),
+    /// An empty page is the last.
+    Changes(Vec<ChangeEntry>),
 }
 
 /// The cells with a byte that no live holder is known to serve.

@@ -183,7 +183,7 @@ pub enum CatalogReply {
     /// Describes the node's data of the versions that the catalog has not sealed.
     UnrecordedCopies(Vec<String>),
     Reachability(Reachability),
-    Datasets(std::collections::BTreeMap<String, crate::repair::DatasetSettings>),
+    Datasets(BTreeMap<String, crate::access::DatasetEntry>),
 }
 
 /// A committed entry of the log. Terms and indexes repeat after a restore, and this does not.

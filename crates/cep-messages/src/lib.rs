@@ -1,5 +1,6 @@
 //! Wire and log messages.
 
+pub mod access;
 pub mod admin;
 pub mod cache;
 mod call_error;

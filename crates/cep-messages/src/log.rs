@@ -6,8 +6,10 @@ use std::sync::Arc;
 use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::access::AccessChange;
 use crate::call_error::CallError;
 use crate::catalog::{CatalogCommand, CatalogReply};
+use crate::repair::SettingsChange;
 use crate::revocation::UnixMilliseconds;
 use crate::session::{HolderRegistration, InstanceId, Outcome, WorkerRegistration};
 pub use crate::time::UnixSeconds;
@@ -46,6 +48,43 @@ pub enum Command {
         time: UnixSeconds,
         age: LeaderAge,
         command: RequestCommand,
+    },
+    /// Applies and logs `change`, if the access rules permit it to `author`. The variants that do the same
+    /// without an author are those of earlier logs.
+    Authored {
+        author: Author,
+        time: UnixMilliseconds,
+        change: Change,
+    },
+}
+
+/// The credential that has asked for a [`Change`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author {
+    pub name: String,
+    /// Whether it has the scheduler role, which no rule restricts.
+    pub is_scheduler: bool,
+}
+
+/// A command that is applied only if the rules permit it to its [`Author`], and is then logged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Catalog(CatalogCommand),
+    /// Returns the result: `Datasets`.
+    Dataset {
+        dataset: String,
+        settings: SettingsChange,
+        access: AccessChange,
+    },
+    ForgetNode(NodeId),
+    RevokeCredentials {
+        name: String,
+        time: UnixMilliseconds,
+    },
+    /// Only adds an entry to the log.
+    IssueCredential {
+        name: String,
+        role: String,
     },
 }
 

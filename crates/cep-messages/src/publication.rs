@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::call_error::CallError;
 use crate::part_list::PartList;
 pub use crate::part_list::PartSummary;
-use crate::replication::{CopyReport, CopyTask};
+use crate::replication::{CopyAction, CopyReport, CopyTask};
 
 /// One run of `cep publish`: random, chosen by the publisher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -164,6 +164,20 @@ pub enum Task {
     },
     /// Has the catalog place on the node all that it stores: [`TaskOutput::UnrecordedCopies`].
     RecordStoredCopies,
+}
+
+impl Task {
+    /// Returns the version of which the task may give its node further bytes.
+    pub fn get_added_version(&self) -> Option<VersionId> {
+        match self {
+            Self::Adopt { version, .. } => Some(*version),
+            Self::Replicate { version, .. } => Some(version.id),
+            Self::Copies { version, task } => {
+                matches!(task.action, CopyAction::Pin { .. }).then_some(version.id)
+            }
+            _ => None,
+        }
+    }
 }
 
 /// The result of a successful [`Task`].

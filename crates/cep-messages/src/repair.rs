@@ -54,7 +54,6 @@ pub struct RepairCopy {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RepairCommand {
-    /// Returns the resulting settings: `Datasets`.
     ChangeSettings {
         dataset: String,
         change: SettingsChange,

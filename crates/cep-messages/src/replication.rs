@@ -13,6 +13,7 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::access::AccessChange;
 use crate::repair::{PinnedBinding, SettingsChange};
 
 /// A segment lies within one aligned window of this many groups.
@@ -84,10 +85,11 @@ pub enum ReplicationCall {
     /// Changes the settings of a dataset, and returns them: `Datasets`.
     ChangeSettings {
         dataset: String,
-        change: SettingsChange,
+        settings: SettingsChange,
+        access: AccessChange,
     },
-    /// Lists the settings that differ from the defaults: `Datasets`.
-    ListSettings,
+    /// Lists the settings of `dataset`, or else all that differ from the defaults: `Datasets`.
+    ListSettings { dataset: Option<String> },
 }
 
 /// One run of a drain, a replication or a scrub: random, chosen by the command.

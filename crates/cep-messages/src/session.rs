@@ -13,6 +13,7 @@ use std::time::Duration;
 use cep_layout::{Location, NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::access::SignedGrants;
 use crate::admin::{AdminCall, AdminReply};
 use crate::cache::{CacheCommand, CacheReport};
 pub use crate::call_error::CallError;
@@ -91,6 +92,12 @@ pub enum FromScheduler {
     Revocations(Revocations),
     /// From the leader, on connecting and at each change, unless it is empty.
     NodeAddresses(NodeAddresses),
+    /// On connecting and at each change, and before any reply that depends on that change. The table
+    /// `is_complete` if the replica has served as the leader on this connection.
+    Grants {
+        grants: Box<SignedGrants>,
+        is_complete: bool,
+    },
 }
 
 /// The addresses to try for each node that has had several, the advertised one first.

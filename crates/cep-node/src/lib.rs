@@ -3,6 +3,7 @@
 mod address;
 mod cache;
 mod fetcher;
+mod grants;
 mod heartbeats;
 mod revocations;
 mod session;
@@ -92,6 +93,8 @@ async fn serve_store(
     let (NodeIdentity { node, port }, listener) = establish_identity(&directory, &options.peer)?;
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
     let _revocations = revocations::persist_revocations(&directory, &endpoint);
+    let grant_file = grants::GrantFile::load(directory.clone(), endpoint.grants().clone());
+    let _grants = grant_file.clone().start_storing();
     let server = RangeServer::start(endpoint.clone(), listener, &options.peer);
     server
         .set_holder(node, store.clone(), options.disk_timeout)
@@ -131,6 +134,7 @@ async fn serve_store(
         pool,
         node,
         store.clone(),
+        grant_file,
         options.disk_timeout,
         options.peer.download_limit,
     );

@@ -1,5 +1,6 @@
 //! Driver of a scheduler replica.
 
+mod access;
 mod catalog;
 mod error;
 pub mod http;
@@ -65,6 +66,7 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
     tokio::select! {
         error = sessions.wait_for_failure() => Err(Error::LeaderThread(error)),
         never = sessions.enforce_revocations() => match never {},
+        never = sessions.sign_grants_forever() => match never {},
         never = Box::pin(sessions.repair_forever()) => match never {},
         never = sessions.monitor_readiness() => match never {},
         Err(error) = serve_http(options.http_address, node.get_handle(), sessions.clone()) => Err(error),

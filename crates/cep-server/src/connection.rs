@@ -25,6 +25,7 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::access::ReadGuard;
 use super::contention::WaitingConnection;
 use super::memory::{ConnectionMemory, Reservation};
 use super::relay;
@@ -103,6 +104,7 @@ struct Responder<'a> {
     usage: SharedUsage,
     /// The owner of all its pulls, unless the receiver is a node, which also pulls for others.
     owner: Option<Owner>,
+    guard: ReadGuard,
     reader: FrameReader,
     writer: FrameWriter,
     pulls: Vec<PendingPull>,
@@ -192,6 +194,7 @@ impl<'a> Responder<'a> {
             state,
             usage,
             owner: (identity.role != Role::Node).then(|| identity.get_owner()),
+            guard: ReadGuard::new(&state.endpoint, identity.clone()),
             ticket: state.send_queue.create_ticket(connection.writer.get_ref()),
             reader: connection.reader,
             writer: connection.writer,
@@ -275,6 +278,9 @@ impl<'a> Responder<'a> {
             }
             ToSource::Pull(mut pull) => {
                 check_size(&pull.blocks)?;
+                if !self.guard.permits_read(pull.version) {
+                    return self.deny_pull(&pull).map(|()| None);
+                }
                 pull.share.owner = self.owner.unwrap_or(pull.share.owner);
                 pull.is_test &= count_pull_bytes(&pull) <= MAX_TEST_LEAF_COUNT * LEAF_BYTES;
                 if pull.is_test {
@@ -287,6 +293,7 @@ impl<'a> Responder<'a> {
                     pending.is_cancelled |= pending.pull.id == id;
                 }
             }
+            ToSource::Grants(grants) => self.state.endpoint.add_relayed_grants(*grants),
             ToSource::Probe => {
                 let reply = FromSource::ProbeReply(self.state.get_probe_reply());
                 self.writer.queue(&reply)?;
@@ -311,6 +318,18 @@ impl<'a> Responder<'a> {
             }
         }
         Ok(None)
+    }
+
+    /// Answers a pull that its receiver may not make.
+    fn deny_pull(&mut self, pull: &Pull) -> Result<(), ServeError> {
+        if let Some(grants) = self.guard.take_unsent_grants() {
+            self.writer.queue(&FromSource::Grants(Box::new(grants)))?;
+        }
+        Ok(self.writer.queue(&FromSource::Blocks {
+            id: pull.id,
+            blocks: Response::absent(pull, Absence::Unready).headers,
+            wait_us: 0,
+        })?)
     }
 
     /// Answers the cancelled pulls that have their data. An earlier answer would hide a blocked disk
@@ -493,6 +512,12 @@ impl<'a> Responder<'a> {
         };
         let index = (self.pulls.iter()).position(|pending| pending.key == admission.get_key());
         let pending = self.pulls.swap_remove(index.expect("its key was offered"));
+        // The grants may have changed while the pull was waiting.
+        if !self.guard.permits_read(pending.pull.version) {
+            admission.set_sent_bytes(0);
+            self.deny_pull(&pending.pull)?;
+            return Ok(Poll::Ready(()));
+        }
         let (response, _reservation) = match pending.stage {
             Stage::Read(response, reservation) => (response, reservation),
             Stage::Relayed(receiver, lacking) => (

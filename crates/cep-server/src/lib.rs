@@ -1,5 +1,6 @@
 //! The range server that holders and workers share: it answers pulls with blocks and proofs.
 
+mod access;
 mod connection;
 mod connection_usage;
 mod contention;

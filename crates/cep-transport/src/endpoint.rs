@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_messages::access::SignedGrants;
 use cep_messages::liveness::PATH_TIMEOUT;
 use cep_messages::revocation::Revocations;
 use rustls::pki_types::ServerName;
@@ -14,6 +15,7 @@ use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::connect::connect_socket;
+use crate::grants::Grants;
 use crate::handshake_limit::HandshakeLimit;
 use crate::locator::NodeLocator;
 use crate::lookup::resolve_address;
@@ -84,6 +86,7 @@ pub struct Endpoint {
     outbound_handshakes: Arc<HandshakeLimit>,
     inbound_handshakes: Arc<HandshakeLimit>,
     revocations: SharedRevocations,
+    grants: Grants,
     locator: NodeLocator,
 }
 
@@ -91,7 +94,7 @@ impl Endpoint {
     /// Loads the credential of `config`. Fails if it has expired or is inconsistent.
     pub fn new(config: &Config) -> Result<Self, Error> {
         let revocations = SharedRevocations::default();
-        let (client_config, server_config) = tls::build_configs(config, &revocations)?;
+        let (client_config, server_config, signer) = tls::build_configs(config, &revocations)?;
         Ok(Self {
             identity: Arc::new(config.get_identity()?),
             authority: config.parse_authority()?.as_ref().into(),
@@ -100,6 +103,7 @@ impl Endpoint {
             outbound_handshakes: Arc::new(HandshakeLimit::new()),
             inbound_handshakes: Arc::new(HandshakeLimit::new()),
             revocations,
+            grants: Grants::new(signer),
             locator: NodeLocator::default(),
         })
     }
@@ -123,6 +127,24 @@ impl Endpoint {
     pub fn add_revocations(&self, revocations: &Revocations) {
         self.revocations
             .send_if_modified(|known| known.merge(revocations));
+    }
+
+    pub fn grants(&self) -> &Grants {
+        &self.grants
+    }
+
+    /// Returns an endpoint that knows and learns the same grants as `other`, which has the same authority.
+    pub fn with_grants_of(self, other: &Self) -> Self {
+        let grants = other.grants.clone();
+        Self { grants, ..self }
+    }
+
+    /// Adds `grants` from any peer, if they are new and a scheduler's valid credential has signed them.
+    pub fn add_relayed_grants(&self, grants: SignedGrants) {
+        let revocations = self.revocations.borrow().clone();
+        (self.grants).add_relayed(grants, |signer| {
+            !revocations.covers(&signer.name, signer.issued_at)
+        });
     }
 
     /// Subscribes to the union of the revocations that were added.

@@ -28,6 +28,11 @@ impl Role {
     /// Every role.
     pub const ALL: [Role; 4] = [Role::Scheduler, Role::Node, Role::Publisher, Role::Reader];
 
+    /// Returns whether it may read every dataset, whatever its list of readers.
+    pub fn reads_all(self) -> bool {
+        matches!(self, Role::Scheduler | Role::Node)
+    }
+
     /// Returns the spelling used in certificates, file names and on the command line.
     pub fn as_str(self) -> &'static str {
         match self {

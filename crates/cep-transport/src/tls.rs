@@ -28,15 +28,16 @@ use crate::{Config, ConfigError, Error, Service};
 pub(crate) fn build_configs(
     config: &Config,
     revocations: &SharedRevocations,
-) -> Result<(ClientConfig, ServerConfig), Error> {
+) -> Result<(ClientConfig, ServerConfig, Signer), Error> {
     let provider = Arc::new(CryptoProvider {
         cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![&KernelSeededX25519],
         secure_random: &KernelRandom,
         ..aws_lc_rs::default_provider()
     });
-    let verifier = AuthorityVerifier::new(config, &provider)?;
-    let credential = load_credential(config, &provider, &verifier)?;
+    let verifier = Arc::new(AuthorityVerifier::new(config, &provider)?);
+    let key = load_credential(config, &provider, &verifier)?;
+    let credential = Arc::new(SingleCertAndKey::from(key.clone()));
     let client_verifier =
         WebPkiClientVerifier::builder_with_provider(verifier.roots.clone(), provider.clone())
             .clear_root_hint_subjects()
@@ -47,7 +48,7 @@ pub(crate) fn build_configs(
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has a TLS 1.3 cipher suite")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_custom_certificate_verifier(verifier.clone())
         .with_client_cert_resolver(credential.clone());
     client.resumption = Resumption::disabled();
 
@@ -62,14 +63,14 @@ pub(crate) fn build_configs(
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
     server.alpn_protocols = Service::ALL.map(Service::to_alpn).to_vec();
-    Ok((client, server))
+    Ok((client, server, Signer { key, verifier }))
 }
 
 fn load_credential(
     config: &Config,
     provider: &CryptoProvider,
     verifier: &AuthorityVerifier,
-) -> Result<Arc<SingleCertAndKey>, Error> {
+) -> Result<Arc<CertifiedKey>, Error> {
     let certificate = config.parse_certificate()?;
     verifier
         .verify_certificate(&certificate, UnixTime::now())
@@ -84,7 +85,39 @@ fn load_credential(
         .map_err(ConfigError::from_field("private_key"))?;
     let credential = CertifiedKey::from_der(vec![certificate], private_key, provider)
         .map_err(ConfigError::from_field("private_key"))?;
-    Ok(Arc::new(credential.into()))
+    Ok(Arc::new(credential))
+}
+
+/// Signs messages with this process's credential, and verifies those of the cluster's other credentials.
+pub(crate) struct Signer {
+    key: Arc<CertifiedKey>,
+    verifier: Arc<AuthorityVerifier>,
+}
+
+impl Signer {
+    /// Returns the certificate and the signature. The latter is empty unless the key is an Ed25519 key.
+    pub fn sign_message(&self, message: &[u8]) -> (Vec<u8>, Vec<u8>) {
+        let signer = self.key.key.choose_scheme(&[SignatureScheme::ED25519]);
+        let signature = signer.and_then(|signer| signer.sign(message).ok());
+        (self.key.cert[0].to_vec(), signature.unwrap_or_default())
+    }
+
+    pub fn verify_message(
+        &self,
+        certificate: &CertificateDer<'_>,
+        message: &[u8],
+        signature: &[u8],
+    ) -> bool {
+        let verify = |signer: webpki::EndEntityCert<'_>| {
+            let mut algorithms = self.verifier.algorithms.all.iter();
+            algorithms.any(|&it| signer.verify_signature(it, message, signature).is_ok())
+        };
+        (self
+            .verifier
+            .verify_certificate(certificate, UnixTime::now()))
+        .is_ok()
+            && certificate.try_into().is_ok_and(verify)
+    }
 }
 
 /// Accepts every unexpired certificate that the authority has signed directly.

@@ -44,11 +44,13 @@ impl Namespace {
         })
     }
 
-    /// Returns the sealed versions in the order of their names.
+    /// Returns the sealed versions that the credential may read, in the order of their names.
     pub async fn list_versions(&self) -> Result<Vec<Arc<Version>>, Error> {
         let summaries = self.client.list_versions().await?;
         let sealed = summaries.into_iter().filter_map(|summary| summary.sealed);
-        sealed.map(|info| self.register_version(info)).collect()
+        let scheduler = self.client.get_scheduler();
+        let readable = sealed.filter(|info| scheduler.check_access(info.id).is_ok());
+        readable.map(|info| self.register_version(info)).collect()
     }
 
     /// Returns the sealed version `name`. A version that once existed is never [`Error::Absent`].

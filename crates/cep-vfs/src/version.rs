@@ -91,6 +91,9 @@ impl Version {
     /// read it. Without a leader, the last answer holds.
     pub async fn check(self: &Arc<Self>) -> Result<VersionId, Error> {
         let status = self.status.lock().clone();
+        if let Ok(id) = status.id {
+            self.scheduler.check_access(id)?;
+        }
         let (now, max_age) = match status.id {
             Ok(_) => (Instant::now(), MAX_STATUS_AGE),
             Err(_) => (Instant::now(), MAX_FAILURE_AGE),

@@ -279,7 +279,7 @@ pub enum Effect {
     Removed,
     /// The consumer of the request's stream does not read.
     ConsumerBlocked,
-    /// The request's credential is revoked.
+    /// The request's credential is revoked, or is no reader of its dataset.
     Revoked,
     /// Nothing may change.
     Harmless,

@@ -8,6 +8,7 @@ use clap::ValueEnum;
 use rand::rngs::StdRng;
 
 use super::cluster::Cluster;
+use super::revocation::Exclusion;
 use super::{cache_faults, chains, detector_faults, mirrors, pinned_copies, repair, revocation};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -44,6 +45,8 @@ pub enum ScriptedEpisode {
     Mirror,
     /// The target of automatic repair changes under faults, after all published files are deleted.
     Repair,
+    /// The credential of a running request is removed from the readers of its dataset.
+    Access,
 }
 
 /// Runs `episode`, unless the machine lacks what it needs.
@@ -67,7 +70,8 @@ pub fn run_episode(
         RerunWithoutQuorum => detector_faults::rerun_without_quorum(cluster, rng),
         CompetingTraffic if can_shape_links => detector_faults::compete_for_link(cluster, rng),
         Caches => cache_faults::run_episode(cluster, rng),
-        Revocation => revocation::revoke_reader(cluster, rng),
+        Revocation => revocation::exclude_reader(cluster, Exclusion::Revocation, rng),
+        Access => revocation::exclude_reader(cluster, Exclusion::ReaderList, rng),
         Drain => pinned_copies::drain_holders(cluster, rng),
         Replication => pinned_copies::replicate_version(cluster, rng),
         Chains => chains::run_episode(cluster, rng),

@@ -12,7 +12,9 @@ use rand::{Rng, SeedableRng};
 use super::cluster::{ANSWER_TIMEOUT, Cluster};
 use super::load::{choose_stream_options, create_request, repeat_attempt, run_request};
 use super::python::{IN_MEMORY_METHODS, Reader};
-use super::version_faults::{create_version, publish_and_seal, run_removal};
+use super::version_faults::{
+    SCRATCH_DATASET, create_dataset_version, publish_and_seal, run_removal,
+};
 use crate::blackbox::attempt::{Attempt, Download};
 use crate::blackbox::dataset::Version;
 use crate::blackbox::network::Host;
@@ -29,8 +31,25 @@ pub fn run_with_version(
     rng: &mut StdRng,
     run: impl FnOnce(&Arc<Version>, &mut StdRng) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    run_with_dataset_version(cluster, SCRATCH_DATASET, byte_count, rng, run)
+}
+
+/// Like [`run_with_version`], for a version of `dataset`.
+pub fn run_with_dataset_version(
+    cluster: &Cluster,
+    dataset: &str,
+    byte_count: u64,
+    rng: &mut StdRng,
+    run: impl FnOnce(&Arc<Version>, &mut StdRng) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let holders = [&cluster.lone_holder];
-    let version = create_version(cluster, &holders, slice::from_ref(&(0..byte_count)), rng);
+    let version = create_dataset_version(
+        cluster,
+        dataset,
+        &holders,
+        slice::from_ref(&(0..byte_count)),
+        rng,
+    );
     let lock = cluster.scheduler_lock.lock();
     publish_and_seal(cluster, &version, &holders)?;
     drop(lock);

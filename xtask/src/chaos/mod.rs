@@ -66,7 +66,7 @@ pub struct Arguments {
     /// An interpreter that has the `cep` package. If given, its clients are checked too.
     #[arg(long)]
     python: Option<PathBuf>,
-    /// The scripted episodes that run beside the other faults. By default, all but `repair` in turn.
+    /// The scripted episodes that run beside the other faults. By default, all but `repair` and `access` in turn.
     #[arg(long, value_delimiter = ',')]
     episodes: Vec<ScriptedEpisode>,
     /// Run the requests of the scripted episodes through an agent, which has faults of its own.
@@ -86,7 +86,8 @@ pub fn run_chaos(arguments: Arguments) -> anyhow::Result<bool> {
         .binary
         .map_or_else(build_binary, |path| Ok(fs::canonicalize(path)?))?;
     let mut default_episodes = ScriptedEpisode::value_variants().to_vec();
-    default_episodes.retain(|episode| !matches!(episode, ScriptedEpisode::Repair));
+    default_episodes
+        .retain(|episode| !matches!(episode, ScriptedEpisode::Repair | ScriptedEpisode::Access));
     let episodes = match arguments.episodes.as_slice() {
         [] => default_episodes.as_slice(),
         episodes => episodes,

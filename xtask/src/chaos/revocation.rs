@@ -1,4 +1,4 @@
-//! The revocation of a reader's credential during its transfer.
+//! A reader loses its credential, or its access to the dataset, during its transfer.
 
 use std::thread;
 use std::time::Duration;
@@ -7,9 +7,10 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use super::cluster::{ANSWER_TIMEOUT, Cluster, Disruption, OPERATION_TIMEOUT};
-use super::jobs::{Job, run_with_version};
+use super::jobs::{Job, run_with_dataset_version};
 use super::load::run_request;
 use super::scheduler_faults::{disrupt_all, list_replicas, run_exclusively};
+use super::version_faults::SCRATCH_DATASET;
 use crate::blackbox::attempt::{Attempt, Download};
 use crate::blackbox::record::{ActiveFault, Effect};
 use crate::blackbox::service::wait_until;
@@ -20,8 +21,19 @@ const DOWNLOAD_LIMIT: &str = "100kB";
 /// Longer than the 10 s within which a revocation takes effect.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(13);
 
-/// The request must fail, also after a restart of all servers, and resume with a new credential.
-pub fn revoke_reader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+/// How a reader is excluded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Exclusion {
+    Revocation,
+    ReaderList,
+}
+
+/// The request must fail, also after a restart of all servers, and resume once its reader is admitted again.
+pub fn exclude_reader(
+    cluster: &Cluster,
+    exclusion: Exclusion,
+    rng: &mut StdRng,
+) -> anyhow::Result<()> {
     let name = cluster.recorder.create_id("user");
     let issue_credential = || {
         let arguments = [
@@ -35,7 +47,25 @@ pub fn revoke_reader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
         cluster.run_operation("scheduler", &arguments, 0)
     };
     issue_credential()?;
-    run_with_version(cluster, VERSION_BYTES, rng, |version, rng| {
+    let dataset = match exclusion {
+        Exclusion::Revocation => SCRATCH_DATASET,
+        Exclusion::ReaderList => "restricted",
+    };
+    run_with_dataset_version(cluster, dataset, VERSION_BYTES, rng, |version, rng| {
+        let set_readers = |names: &str| {
+            let arguments = ["dataset", "set", dataset, "--readers", names];
+            cluster.run_operation("scheduler", &arguments, 0)
+        };
+        let exclude = || match exclusion {
+            Exclusion::Revocation => {
+                cluster.run_operation("scheduler", &["credential", "revoke", &name], 0)
+            }
+            Exclusion::ReaderList => set_readers("none"),
+        };
+        let admit = || match exclusion {
+            Exclusion::Revocation => issue_credential(),
+            Exclusion::ReaderList => set_readers(&name),
+        };
         let mut job = Job::new(cluster, version, &[0, VERSION_BYTES]);
         if rng.random_bool(0.3) {
             job = job.with_stream(rng);
@@ -47,7 +77,11 @@ pub fn revoke_reader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
                 command.args(["--download-limit", download_limit]);
                 download.start_attempt(command, false)
             };
-            let fault = revoke_during_attempt(cluster, &name, start_attempt(DOWNLOAD_LIMIT)?, rng)?;
+            if exclusion == Exclusion::ReaderList {
+                admit()?;
+            }
+            let fault =
+                exclude_during_attempt(cluster, exclude, start_attempt(DOWNLOAD_LIMIT)?, rng)?;
             disrupt_all(
                 cluster,
                 &list_replicas(cluster, rng)?,
@@ -56,7 +90,7 @@ pub fn revoke_reader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
             )?;
             cluster.find_leader(OPERATION_TIMEOUT)?;
             start_attempt(DOWNLOAD_LIMIT)?.finish(ANSWER_TIMEOUT)?;
-            issue_credential()?;
+            admit()?;
             drop(fault);
             start_attempt("1GB")?.finish(ANSWER_TIMEOUT).map(drop)
         };
@@ -72,11 +106,11 @@ pub fn revoke_reader(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
     })
 }
 
-/// Revokes `name` and ends `attempt`. Either the leader then dies, or the worker is cut off from
+/// Calls `exclude` and ends `attempt`. Either the leader then dies, or the worker is cut off from
 /// the schedulers, so that only the holder can stop the transfer.
-fn revoke_during_attempt(
+fn exclude_during_attempt(
     cluster: &Cluster,
-    name: &str,
+    exclude: impl FnOnce() -> anyhow::Result<()>,
     mut attempt: Attempt,
     rng: &mut StdRng,
 ) -> anyhow::Result<ActiveFault> {
@@ -100,7 +134,7 @@ fn revoke_during_attempt(
         &attempt.download.request.name,
         Effect::Revoked,
     );
-    cluster.run_operation("scheduler", &["credential", "revoke", name], 0)?;
+    exclude()?;
     disrupt_all(cluster, killed, Disruption::Kill, &mut || {
         attempt.wait_for_exit(OBSERVATION_DURATION);
         Ok(())

@@ -19,9 +19,23 @@ use crate::blackbox::dataset::{Version, flip_byte};
 use crate::blackbox::record::{Effect, Event};
 use crate::blackbox::service::Service;
 
+/// The dataset of the versions that episodes create.
+pub const SCRATCH_DATASET: &str = "scratch";
+
 /// Returns an unpublished version of one file, of which each of `holders` stores one of `extents`.
 pub fn create_version(
     cluster: &Cluster,
+    holders: &[&Service],
+    extents: &[Range<u64>],
+    rng: &mut StdRng,
+) -> Arc<Version> {
+    create_dataset_version(cluster, SCRATCH_DATASET, holders, extents, rng)
+}
+
+/// Like [`create_version`], for a version of `dataset`.
+pub fn create_dataset_version(
+    cluster: &Cluster,
+    dataset: &str,
     holders: &[&Service],
     extents: &[Range<u64>],
     rng: &mut StdRng,
@@ -33,7 +47,7 @@ pub fn create_version(
         )
     });
     let length = extents.iter().map(|extent| extent.end).max().unwrap_or(0);
-    let name = format!("scratch@{}", cluster.recorder.create_id("v"));
+    let name = format!("{dataset}@{}", cluster.recorder.create_id("v"));
     let version = Version::with_single_file(&name, rng.random(), length, placement.collect());
     cluster.recorder.record(Event::Version(version.clone()));
     Arc::new(version)

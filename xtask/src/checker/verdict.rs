@@ -15,7 +15,7 @@ pub enum Promise {
     /// The converse of `BoundedSilence`: a range with a reachable holder is not reported.
     NoFalseReport,
     NoResend,
-    /// A revoked credential is refused within 10 s.
+    /// A revoked credential or a removed reader is refused within 10 s.
     Revocation,
     /// The documented lines and exit statuses, and the absence of crashes.
     Interface,

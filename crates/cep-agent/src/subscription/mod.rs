@@ -88,6 +88,11 @@ pub(crate) async fn serve_subscription(
     mut writer: AgentWriter,
 ) -> Result<(), Error> {
     let (host, mut request): (_, Subscribe) = (&credential.host, reader.read().await?);
+    let version = request.layout.version().id;
+    let mut grants = credential.client.endpoint().grants().watch_changes();
+    if !credential.may_read(version) {
+        return Ok(());
+    }
     let needed = std::mem::take(&mut request.needed);
     let (token, subscription) = (
         rand::random(),
@@ -103,23 +108,31 @@ pub(crate) async fn serve_subscription(
     let mut prefetch = std::pin::pin!(subscription.prefetch(credential, &needed));
     let mut heartbeats = interval_at(cep_session::get_next_tick(), AGENT_HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    loop {
-        tokio::select! {
-            () = subscription.end.cancelled() => return Ok(()),
-            () = &mut prefetch, if is_prefetching => {
-                is_prefetching = false;
-                add_task();
-            }
-            _ = heartbeats.tick() => writer.send(&subscription.get_status(token)).await?,
-            change = reader.read() => match change? {
-                DemandChange::Lost(positions) => {
-                    if subscription.add_needed(&positions) && !is_prefetching {
-                        add_task();
-                    }
+    let follow_task = async {
+        loop {
+            tokio::select! {
+                () = subscription.end.cancelled() => return Ok(()),
+                () = &mut prefetch, if is_prefetching => {
+                    is_prefetching = false;
+                    add_task();
                 }
-                DemandChange::Admitted(offsets) => subscription.move_window(offsets),
-            },
+                _ = heartbeats.tick() => writer.send(&subscription.get_status(token)).await?,
+                change = reader.read() => match change? {
+                    DemandChange::Lost(positions) => {
+                        if subscription.add_needed(&positions) && !is_prefetching {
+                            add_task();
+                        }
+                    }
+                    DemandChange::Admitted(offsets) => subscription.move_window(offsets),
+                },
+            }
         }
+    };
+    // Separate, so that a task which reads no status cannot postpone the end.
+    let denial = async { while grants.changed().await.is_ok() && credential.may_read(version) {} };
+    tokio::select! {
+        result = follow_task => result,
+        () = denial => Ok(()),
     }
 }
 

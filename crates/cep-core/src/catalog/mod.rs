@@ -14,6 +14,7 @@ mod chain_table;
 mod chain_tests;
 mod chains;
 mod changes;
+mod datasets;
 mod format_1;
 mod format_2;
 mod format_3;

@@ -15,15 +15,14 @@ impl Catalog {
         &self.repair
     }
 
-    pub(super) fn apply_repair_command(
+    pub(crate) fn apply_repair_command(
         &mut self,
         command: RepairCommand,
     ) -> Result<CatalogReply, CallError> {
         match command {
             RepairCommand::ChangeSettings { dataset, change } => {
-                let settings = self.repair.change_settings(&dataset, change);
-                let settings = settings.map_err(CallError::Invalid)?;
-                return Ok(CatalogReply::Datasets([(dataset, settings)].into()));
+                let result = self.repair.change_settings(&dataset, change);
+                result.map_err(CallError::Invalid)?;
             }
             RepairCommand::SetDeadTimes(dead_times) => self.repair.dead_times = dead_times,
             RepairCommand::RecordCopy(copy) => {

@@ -65,7 +65,7 @@ impl RepairState {
         &mut self,
         dataset: &str,
         change: SettingsChange,
-    ) -> Result<DatasetSettings, String> {
+    ) -> Result<(), String> {
         validate_dataset_name(dataset).map_err(|error| error.to_string())?;
         let previous = self.get_settings(dataset);
         let settings = DatasetSettings {
@@ -95,6 +95,6 @@ impl RepairState {
                 "the cluster has settings for the maximum of {MAX_DATASET_COUNT} datasets"
             ));
         }
-        Ok(settings)
+        Ok(())
     }
 }

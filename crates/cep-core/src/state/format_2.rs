@@ -24,6 +24,7 @@ impl From<ClusterStateV2> for ClusterState {
             nodes: state.nodes,
             requests: state.requests.into(),
             revoked_credentials: state.revoked_credentials,
+            ..Self::default()
         }
     }
 }

@@ -24,6 +24,7 @@ impl From<ClusterStateV3> for ClusterState {
             nodes: state.nodes,
             requests: state.requests,
             revoked_credentials: state.revoked_credentials,
+            ..Self::default()
         }
     }
 }

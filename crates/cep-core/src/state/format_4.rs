@@ -24,6 +24,7 @@ impl From<ClusterStateV4> for ClusterState {
             nodes: state.nodes,
             requests: state.requests,
             revoked_credentials: state.revoked_credentials,
+            ..Self::default()
         }
     }
 }

@@ -1,6 +1,9 @@
 //! Describes and searches the rows of the request table.
 
+use std::sync::Arc;
+
 use cep_layout::{PeerId, RequestId};
+use cep_messages::access::GrantTable;
 use cep_messages::admin::{
     MAX_ORIGIN_LENGTH, RequestState, RequestStatus, WorkerOrigin, truncate_message,
 };
@@ -8,6 +11,9 @@ use cep_messages::share::JobName;
 use rustc_hash::FxHashMap;
 
 use crate::requests::{RequestRecord, RequestTable};
+
+/// Replaces the error of a request for a restricted dataset, which may have a file name.
+const HIDDEN_ERROR: &str = "the dataset is restricted, so only the worker shows the error";
 
 /// The origins and errors that workers have stated to this replica. They are not replicated.
 #[derive(Default)]
@@ -17,6 +23,8 @@ pub struct OriginTable {
     errors: FxHashMap<RequestId, (PeerId, String)>,
     /// The size at which the entries of dropped requests are next removed.
     pruning_size: usize,
+    /// The errors of the versions in this table are neither shown nor searched.
+    pub grants: Arc<GrantTable>,
 }
 
 impl OriginTable {
@@ -96,7 +104,8 @@ impl OriginTable {
             return None;
         }
         let (peer, error) = self.errors.get(&record.registration.request)?;
-        (*peer == record.peer).then_some(error)
+        let grant = self.grants.find_grant(record.registration.version);
+        (*peer == record.peer).then_some(grant.map_or(error, |_| HIDDEN_ERROR))
     }
 
     /// Returns whether each of `words`, which are in lower case, occurs in the ID, owner, version, state,

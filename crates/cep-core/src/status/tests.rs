@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cep_layout::{
     Extent, GROUP_BYTES, Manifest, ManifestBuilder, NodeId, Pattern, RangeSet, RequestId,
 };
+use cep_messages::access::{Grant, GrantTable};
 use cep_messages::admin::{Availability, MAX_OVERVIEW_LOST_RANGES, MAX_OVERVIEW_VERSIONS};
 use cep_messages::dispatch::Holdings;
 use cep_messages::log::RequestCommand;
@@ -510,7 +511,7 @@ fn search_finds_requests_beyond_the_first_page_and_only_an_owner_sets_an_origin(
 }
 
 #[test]
-fn error_belongs_to_one_incarnation_of_the_owner_and_is_truncated() {
+fn error_belongs_to_one_incarnation_of_the_owner_and_is_truncated_or_hidden() {
     let (mut fixture, mut origins) = (StateFixture::new(), OriginTable::default());
     let request = RequestId(1);
     let (owner, outcome) = (OWNER.to_owned(), Outcome::Failed);
@@ -538,6 +539,27 @@ fn error_belongs_to_one_incarnation_of_the_owner_and_is_truncated() {
     assert_eq!(
         origins.describe_request(&record).error,
         Some("é".repeat(512))
+    );
+    let count_matches = |origins: &_| {
+        let draft = OverviewDraft::new(&fixture.state, origins, "éé");
+        draft.overview.match_count
+    };
+    assert_eq!(count_matches(&origins), Some(1));
+    origins.grants = Arc::new(GrantTable {
+        revision: 1,
+        grants: vec![Grant {
+            dataset: "ocean".to_owned(),
+            names: [OWNER.to_owned()].into(),
+        }],
+        versions: [(VERSION, 0)].into(),
+    });
+    assert_eq!(count_matches(&origins), Some(0));
+    assert!(
+        origins
+            .describe_request(&record)
+            .error
+            .unwrap()
+            .contains("restricted")
     );
     record.peer.0 += 1;
     assert_eq!(origins.describe_request(&record).error, None);

@@ -33,6 +33,7 @@ use tokio::time::sleep;
 use self::changes::{ChangeTracker, Scope};
 pub use self::scrubbing::ScrubOptions;
 use super::fetcher::BlockFetcher;
+use super::grants::GrantFile;
 
 /// The delay after a failed poll or reconciliation.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -43,6 +44,7 @@ pub(super) struct TaskRunner {
     pool: Pool,
     node: NodeId,
     store: Arc<HolderStore>,
+    grant_file: Arc<GrantFile>,
     /// An operation that has timed out keeps the lock until its disk answers.
     writer: Arc<tokio::sync::Mutex<HolderWriter>>,
     writer_clock: ProgressClock,
@@ -67,6 +69,7 @@ impl TaskRunner {
         pool: Pool,
         node: NodeId,
         store: Arc<HolderStore>,
+        grant_file: Arc<GrantFile>,
         disk_timeout: Duration,
         download_limit: Option<u64>,
     ) -> Self {
@@ -82,6 +85,7 @@ impl TaskRunner {
             download_limiter: RateLimiter::new(download_limit),
             disk_timeout,
             store,
+            grant_file,
             running: Mutex::default(),
             changes: ChangeTracker::default(),
             records: Default::default(),
@@ -212,6 +216,10 @@ impl TaskRunner {
         task: Task,
         processed_bytes: Arc<AtomicU64>,
     ) -> Result<TaskOutput, Error> {
+        if (task.get_added_version()).is_some_and(|version| self.grant_file.has_grant(version)) {
+            let file = self.grant_file.clone();
+            self.write(move |_| file.store_known()).await?;
+        }
         match task {
             Task::Adopt {
                 version,

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cep_core::monitor::{CHECK_INTERVAL, MonitorAction};
 use cep_core::source_choice::Source;
+use cep_messages::access::SignedGrants;
 use cep_messages::cache::Site;
-use cep_messages::pull::{FromSource, MAX_RESPONSE_FRAME_BYTES};
+use cep_messages::pull::{FromSource, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, ToSource};
 use cep_transport::executor::{has_pending_job, spawn_connection};
 use cep_transport::{Connection, Endpoint, Error, FrameReader, Service, open_data_socket};
 use futures_util::future::{BoxFuture, Shared};
@@ -146,6 +147,15 @@ impl Driver {
         self.dispatch(|state, now| state.handle_failure(now, key, &error));
     }
 
+    /// Learns the `grants` by which a source has refused a pull. Returns a later table for that source.
+    fn exchange_grants(&self, grants: &SignedGrants) -> Option<Box<SignedGrants>> {
+        self.endpoint.add_relayed_grants(grants.clone());
+        let own = Box::new(self.endpoint.grants().get_known().signed.clone());
+        // The certificate and the signature need less than the rest of a frame.
+        let fits_frame = own.table.len() < MAX_REQUEST_FRAME_BYTES - 4096;
+        (own.revision > grants.revision && fits_frame).then_some(own)
+    }
+
     /// Connects, and runs until the connection fails. No slowness of the source or of a reader ends it.
     async fn exchange_messages(
         self: &Arc<Self>,
@@ -181,6 +191,12 @@ impl Driver {
                 }
                 result = input.read_frame_or_part() => {
                     let ((frame, byte_count), started_at) = (result?, Instant::now());
+                    if let Some((FromSource::Grants(grants), _)) = &frame
+                        && let Some(later) = self.exchange_grants(grants)
+                    {
+                        writer.queue(&ToSource::Grants(later))?;
+                        needs_flush = true;
+                    }
                     self.dispatch(|state, now| state.handle_input(now, key, frame, byte_count))?;
                     busy_time += started_at.elapsed();
                     if has_pending_job() || busy_time >= MAX_POLL_DURATION {

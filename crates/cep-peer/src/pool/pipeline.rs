@@ -245,7 +245,7 @@ impl Pipeline {
                     outbox.push((recipient, Event::Referred(cache)));
                 }
             }
-            FromSource::RenewLease => {}
+            FromSource::RenewLease | FromSource::Grants(_) => {}
             FromSource::Evicted => return Err(ProtocolError::Evicted),
             FromSource::WrongNode { node, .. } => return Err(ProtocolError::WrongNode(node)),
             FromSource::ProbeReply(reply) if self.holder.is_some() && reply.node != self.holder => {

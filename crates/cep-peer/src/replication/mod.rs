@@ -16,8 +16,9 @@ mod unrecorded;
 use std::collections::BTreeMap;
 
 use cep_layout::{NodeId, RangeSet, VersionId, VersionName};
+use cep_messages::access::{AccessChange, DatasetEntry};
 use cep_messages::catalog::CatalogReply;
-use cep_messages::repair::{DatasetSettings, SettingsChange};
+use cep_messages::repair::SettingsChange;
 use cep_messages::replication::ReplicationCall;
 use cep_session::catalog::call_catalog;
 use cep_session::{Error, ErrorKind, SchedulerClient, catalog};
@@ -130,21 +131,27 @@ pub async fn scrub_version(
         .await
 }
 
-/// Applies `change` to the settings of `dataset`, and returns them under its name.
+/// Applies both changes to `dataset`, and returns the result under its name.
 pub async fn change_dataset_settings(
     client: &SchedulerClient,
     dataset: String,
-    change: SettingsChange,
-) -> Result<BTreeMap<String, DatasetSettings>, Error> {
-    let call = ReplicationCall::ChangeSettings { dataset, change };
+    settings: SettingsChange,
+    access: AccessChange,
+) -> Result<BTreeMap<String, DatasetEntry>, Error> {
+    let call = ReplicationCall::ChangeSettings {
+        dataset,
+        settings,
+        access,
+    };
     Ok(call_catalog!(client, call.into() => Datasets))
 }
 
-/// Returns the settings of each dataset that has others than the defaults.
+/// Returns the settings of `dataset`, or else of each one that has others than the defaults.
 pub async fn list_dataset_settings(
     client: &SchedulerClient,
-) -> Result<BTreeMap<String, DatasetSettings>, Error> {
-    Ok(call_catalog!(client, ReplicationCall::ListSettings.into() => Datasets))
+    dataset: Option<String>,
+) -> Result<BTreeMap<String, DatasetEntry>, Error> {
+    Ok(call_catalog!(client, ReplicationCall::ListSettings { dataset }.into() => Datasets))
 }
 
 /// Resolves `name`. Fails on a wrong role, which a job would take for the failure of a node.

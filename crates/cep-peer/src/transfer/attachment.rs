@@ -117,7 +117,8 @@ impl Attachment {
                             server.set_download_rate(worker.get_download_rate());
                         }
                     });
-                    Some(AttachmentEvent::Advanced)
+                    let access = self.client.check_access(self.catalog_id);
+                    Some(access.map_or_else(AttachmentEvent::Failed, |()| AttachmentEvent::Advanced))
                 }
             };
             if let Some(event) = event {

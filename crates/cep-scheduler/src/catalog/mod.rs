@@ -18,7 +18,7 @@ use cep_layout::NodeId;
 use cep_messages::catalog::{
     CatalogCall, CatalogCommand, CatalogReply, MAX_NODE_ADDRESS_COUNT, Reachability,
 };
-use cep_messages::log::{Applied, Command};
+use cep_messages::log::{Applied, Author, Change, Command};
 use cep_messages::publication::{Task, TaskId, TaskOutput};
 use cep_messages::replication::ReplicationCall;
 use cep_messages::session::{CallError, NodeAddresses};
@@ -26,14 +26,20 @@ use cep_transport::{Identity, Role, ping_node};
 use tokio::sync::{Semaphore, watch};
 
 use self::version_locks::VersionLocks;
+use crate::access::{get_author, propose_change};
 use crate::raft::RaftHandle;
 pub(crate) use seal::run_blocking;
 use tasks::{NODE_TIMEOUT, TaskQueues};
+
+/// The author of the changes that no call has asked for. It is no valid name of a credential.
+const LEADER_AUTHOR: &str = "(leader)";
 
 /// The catalog service of one replica.
 #[derive(Clone)]
 pub struct CatalogService {
     raft: RaftHandle,
+    /// The author of the commands that this handle proposes.
+    author: Author,
     tasks: Arc<TaskQueues>,
     version_locks: Arc<VersionLocks>,
     next_sequence: Arc<AtomicU64>,
@@ -55,6 +61,10 @@ impl CatalogService {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             raft,
+            author: Author {
+                name: LEADER_AUTHOR.to_owned(),
+                is_scheduler: true,
+            },
             listing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
             tasks: Arc::default(),
             version_locks: Arc::default(),
@@ -72,6 +82,18 @@ impl CatalogService {
         call: CatalogCall,
     ) -> Result<CatalogReply, CallError> {
         check_role(identity, &call)?;
+        let service = Self {
+            author: get_author(identity),
+            ..self.clone()
+        };
+        service.execute_call(identity, call).await
+    }
+
+    async fn execute_call(
+        &self,
+        identity: &Identity,
+        call: CatalogCall,
+    ) -> Result<CatalogReply, CallError> {
         match call {
             CatalogCall::Resolve { name, paths } => self.resolve_paths(&name, &paths).await,
             CatalogCall::ResolveLatest(name) => self.resolve_latest(&name).await,
@@ -226,10 +248,21 @@ impl CatalogService {
     }
 
     pub(crate) async fn propose(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
-        match self.raft.propose(Command::Catalog(command)).await? {
-            Applied::Catalog(reply) => Ok(*reply),
-            other => unreachable!("a catalog command was applied as {other:?}"),
+        match command {
+            // Replicas decode each authored command twice, and this one is large and changes nothing visible.
+            CatalogCommand::AddManifestChunk { .. } => self
+                .raft
+                .propose(Command::Catalog(command))
+                .await
+                .map(extract_reply),
+            command => self.propose_change(Change::Catalog(command)).await,
         }
+    }
+
+    async fn propose_change(&self, change: Change) -> Result<CatalogReply, CallError> {
+        propose_change(&self.raft, self.author.clone(), change)
+            .await
+            .map(extract_reply)
     }
 
     /// Returns an ID that exceeds all earlier ones of every leader.
@@ -273,6 +306,13 @@ impl TaskError {
     }
 }
 
+fn extract_reply(applied: Applied) -> CatalogReply {
+    match applied {
+        Applied::Catalog(reply) => *reply,
+        other => unreachable!("a catalog command was applied as {other:?}"),
+    }
+}
+
 fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> {
     let (operation, required_role) = match call {
         CatalogCall::Resolve { .. }
@@ -287,6 +327,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::RemovePaths { .. }
         | CatalogCall::Publish(_) => ("publishing", Role::Publisher),
         CatalogCall::Seal { .. } => ("sealing", Role::Publisher),
+        CatalogCall::Remove { .. } if identity.role == Role::Scheduler => return Ok(()),
         CatalogCall::Remove { .. } => ("removing a version", Role::Publisher),
         CatalogCall::PollTasks { .. }
         | CatalogCall::CompleteTask { .. }
@@ -300,7 +341,7 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
             | ReplicationCall::ListLayers { .. }
             | ReplicationCall::FindSegments { .. }
             | ReplicationCall::ListBatches { .. }
-            | ReplicationCall::ListSettings
+            | ReplicationCall::ListSettings { .. }
             | ReplicationCall::GetRecords { .. } => return Ok(()),
             ReplicationCall::RecordCopies { .. } => ("acting as a holder", Role::Node),
             ReplicationCall::RunCopyTask { task, .. } if task.action.is_deletion() => {

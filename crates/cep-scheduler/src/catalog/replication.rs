@@ -3,13 +3,13 @@
 use cep_core::catalog::Catalog;
 use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo};
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
+use cep_messages::log::Change;
 use cep_messages::publication::{Task, TaskOutput};
-use cep_messages::repair::RepairCommand;
 use cep_messages::replication::{
     CopyAction, CopyReport, CopyTask, MAX_HOLDING_NAME_COUNT, ReplicationCall,
 };
 use cep_messages::session::CallError;
-use cep_transport::Identity;
+use cep_transport::{Identity, validate_name};
 
 use super::seal::run_blocking;
 use super::{CatalogService, TaskError};
@@ -82,13 +82,31 @@ impl CatalogService {
                 let report = self.run_copy_task(version, node, task, CallError::Failed);
                 report.await.map(CatalogReply::Copies)
             }
-            ReplicationCall::ChangeSettings { dataset, change } => {
-                let command = RepairCommand::ChangeSettings { dataset, change };
-                self.propose(CatalogCommand::Repair(command)).await
+            ReplicationCall::ChangeSettings {
+                dataset,
+                settings,
+                access,
+            } => {
+                let lists = [&access.readers, &access.publishers].into_iter().flatten();
+                (lists.flatten().flatten().chain(&access.owner))
+                    .try_for_each(|name| validate_name(name))
+                    .map_err(|error| CallError::Invalid(error.to_string()))?;
+                let change = Change::Dataset {
+                    dataset,
+                    settings,
+                    access,
+                };
+                let reply = self.propose_change(change).await?;
+                // This round tells a majority of the commit, so that it announces the grants without this leader.
+                // A repetition of the call could be denied by the change itself, so a failure is ignored.
+                let _ = self.raft.wait_for_read_barrier().await;
+                Ok(reply)
             }
-            ReplicationCall::ListSettings => {
-                let read = |catalog: &Catalog| (*catalog.get_repair_state().settings).clone();
-                (self.read_linearizably(read).await).map(CatalogReply::Datasets)
+            ReplicationCall::ListSettings { dataset } => {
+                self.raft.wait_for_read_barrier().await?;
+                Ok(CatalogReply::Datasets(self.raft.read(|state| {
+                    state.access.list_datasets(&state.catalog, dataset.as_ref())
+                })))
             }
             ReplicationCall::RecordStoredCopies(node) => {
                 let error = match self.run_task(node, Task::RecordStoredCopies).await {

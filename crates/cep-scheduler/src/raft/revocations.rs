@@ -6,6 +6,7 @@
 
 use std::sync::LazyLock;
 
+use cep_messages::log::{Author, Change};
 use cep_messages::{log::Command, revocation::Revocations};
 use cep_transport::Endpoint;
 use openraft::EntryPayload;
@@ -15,10 +16,18 @@ use super::{
     types::{Entry, LogCommand},
 };
 
-/// The first byte of an encoded [`Command::RevokeCredentials`]. It saves decoding other commands.
-static REVOCATION_TAG: LazyLock<u8> = LazyLock::new(|| {
-    let name = String::new();
-    cep_messages::encode(&Command::RevokeCredentials { name, time: 0 })[0]
+/// The first bytes of the encoded commands that can revoke. They save decoding most others.
+static REVOCATION_TAGS: LazyLock<[u8; 2]> = LazyLock::new(|| {
+    let (name, time) = (String::new(), 0);
+    let authored = Command::Authored {
+        author: Author {
+            name: name.clone(),
+            is_scheduler: true,
+        },
+        time,
+        change: Change::ForgetNode(Default::default()),
+    };
+    [authored, Command::RevokeCredentials { name, time }].map(|it| cep_messages::encode(&it)[0])
 });
 
 /// Adds the revocations in the snapshot and in the whole log of `storage` to `endpoint`.
@@ -33,8 +42,16 @@ pub(super) fn enforce_stored_revocations(endpoint: &Endpoint, storage: &Storage)
 /// Adds the revocation in `entry` to `endpoint`, if it has one within the limit of names.
 pub(super) fn enforce_revocation(endpoint: &Endpoint, entry: &Entry) {
     if let EntryPayload::Normal(LogCommand::Application(bytes)) = &entry.payload
-        && bytes.first() == Some(&REVOCATION_TAG)
-        && let Ok(Command::RevokeCredentials { name, time }) = cep_messages::decode(bytes)
+        && bytes
+            .first()
+            .is_some_and(|tag| REVOCATION_TAGS.contains(tag))
+        && let Ok(
+            Command::RevokeCredentials { name, time }
+            | Command::Authored {
+                change: Change::RevokeCredentials { name, time },
+                ..
+            },
+        ) = cep_messages::decode(bytes)
         && endpoint
             .watch_revocations()
             .borrow()

@@ -5,19 +5,20 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use cep_core::status::{CopyCache, OverviewDraft, list_lost_cells};
+use cep_core::status::{CopyCache, OriginTable, OverviewDraft, list_lost_cells};
 use cep_layout::{CellId, NodeId, RequestId, VersionId};
 use cep_messages::admin::{
     ATTACHMENT_PERIOD, AdminCall, AdminReply, LostCells, MAX_REQUESTS_PER_PAGE, NodeStatus,
     Overview, ReplicaStatus, RequestState, RequestStatus, SchedulerStatus,
 };
-use cep_messages::log::{Command, RequestCommand};
+use cep_messages::log::{Change, RequestCommand};
 use cep_messages::replication::NodeEntry;
 use cep_messages::session::{CallError, Subject};
-use cep_transport::{Identity, Role};
+use cep_transport::{Identity, KnownGrants, Role};
 
 use super::leader_thread::{describe_not_serving, propose_request_command, read_wall_clock};
 use super::{Sessions, Shared};
+use crate::access::{get_author, hide_file_names, propose_change};
 use crate::catalog::run_blocking;
 
 /// The status omits the leader's knowledge if its thread is busy for this long.
@@ -59,9 +60,26 @@ impl Sessions {
         self.0.was_ready.fetch_or(is_ready, Ordering::Relaxed) || is_ready
     }
 
-    /// Returns this replica's status, with the requests that match `search`. It needs no quorum.
+    /// Returns this replica's status, with the requests that match `search`, for a viewer without a
+    /// credential. It needs no quorum.
     pub async fn get_status(&self, search: &str) -> SchedulerStatus {
-        self.build_status(search, Duration::MAX).await
+        let mut status = self.build_status(search, Duration::MAX).await;
+        let table = self.get_grants().table;
+        hide_file_names(&mut status.overview, |id| table.find_grant(id).is_none());
+        status
+    }
+
+    /// Returns the grants of the applied state.
+    fn get_grants(&self) -> KnownGrants {
+        self.sign_grants();
+        self.0.endpoint.grants().get_known().clone()
+    }
+
+    /// Locks the origins, and has them hide the errors of the restricted datasets.
+    fn lock_origins(&self) -> parking_lot::MutexGuard<'_, OriginTable> {
+        let (table, mut origins) = (self.get_grants().table, self.0.origins.lock());
+        origins.grants = table;
+        origins
     }
 
     /// Like [`Self::get_status`], with the copy counts that are known within `timeout`.
@@ -74,7 +92,7 @@ impl Sessions {
             let overview = Overview::default();
             return SchedulerStatus { replica, overview };
         }
-        let create_draft = |state: &_| OverviewDraft::new(state, &self.0.origins.lock(), search);
+        let create_draft = |state: &_| OverviewDraft::new(state, &self.lock_origins(), search);
         let mut draft = self.0.raft.read(create_draft);
         let leader_age = self.0.raft.get_role_duration();
         let is_leader = self.0.raft.get_leadership().is_serving;
@@ -138,6 +156,9 @@ impl Sessions {
                 let mut status = self.build_status("", COUNTING_TIMEOUT).await;
                 status.overview.versions =
                     status.overview.iter_listed_versions().cloned().collect();
+                let grants = self.get_grants();
+                let is_readable = |id| grants.check_reader(identity, id).is_ok();
+                hide_file_names(&mut status.overview, is_readable);
                 Ok(AdminReply::Status(Box::new(status)))
             }
             AdminCall::ListRequests { after } => {
@@ -171,6 +192,18 @@ impl Sessions {
                 .revoke_credentials(identity, name, time)
                 .await
                 .map(AdminReply::Revoked),
+            AdminCall::RecordCredential { issuer, name, role } => self
+                .record_credential(identity, issuer, name, role)
+                .await
+                .map(|()| AdminReply::Done),
+            AdminCall::ListChanges { after } => {
+                self.0.raft.wait_for_read_barrier().await?;
+                let page = self
+                    .0
+                    .raft
+                    .read(|state| state.access.log.list_entries(after));
+                Ok(AdminReply::Changes(page))
+            }
             AdminCall::SetOrigin(request, origin) => {
                 self.0.raft.read(|state| {
                     self.0
@@ -189,9 +222,10 @@ impl Sessions {
                 "reporting copies requires a publisher credential, but {:?} has role {}",
                 identity.name, identity.role
             ))),
-            AdminCall::ForgetNode(node) if is_operator => {
-                self.forget_node(node).await.map(|()| AdminReply::Done)
-            }
+            AdminCall::ForgetNode(node) if is_operator => self
+                .forget_node(identity, node)
+                .await
+                .map(|()| AdminReply::Done),
             AdminCall::ForgetNode(_) => Err(CallError::Denied(format!(
                 "forgetting a node requires a publisher credential, but {:?} has role {}",
                 identity.name, identity.role
@@ -268,7 +302,7 @@ impl Sessions {
         nodes.await.ok_or_else(describe_not_serving)
     }
 
-    async fn forget_node(&self, node: NodeId) -> Result<(), CallError> {
+    async fn forget_node(&self, caller: &Identity, node: NodeId) -> Result<(), CallError> {
         // The caller may have listed the nodes under the previous leader.
         let nodes = self.list_nodes().await?;
         if nodes.get(&node).is_some_and(NodeEntry::is_alive) {
@@ -276,9 +310,8 @@ impl Sessions {
                 "node {node} is alive; stop it first"
             )));
         }
-        self.0
-            .raft
-            .propose(Command::ForgetNode(node))
+        let change = Change::ForgetNode(node);
+        propose_change(&self.0.raft, get_author(caller), change)
             .await
             .map(drop)
     }
@@ -290,7 +323,7 @@ impl Sessions {
     ) -> Result<Vec<RequestStatus>, CallError> {
         self.0.raft.wait_for_read_barrier().await?;
         let mut page: Vec<_> = self.0.raft.read(|state| {
-            let origins = self.0.origins.lock();
+            let origins = self.lock_origins();
             state
                 .requests
                 .iter_after(after)

@@ -13,6 +13,7 @@ use cep_transport::{Identity, Role};
 use super::Sessions;
 use super::client::{Client, SessionRoute};
 use super::leader_thread::{describe_not_serving, propose_request_command};
+use crate::access::Right;
 
 impl Sessions {
     /// Executes `call`. Returns no reply for an attachment, which the leader thread answers in
@@ -25,7 +26,16 @@ impl Sessions {
         route: Option<Arc<SessionRoute>>,
         call: Call,
     ) -> Result<Option<Reply>, CallError> {
-        let identity = &client.identity;
+        let (identity, right) = (&client.identity, Right::from_call(&call));
+        let check_right = || {
+            let check = |right: &Right| self.0.raft.read(|it| right.check_caller(it, identity));
+            right.as_ref().map_or(Ok(()), check)
+        };
+        if check_right().is_err() {
+            // A deposed leader may not have heard that the right was granted.
+            Box::pin(self.0.raft.wait_for_read_barrier()).await?;
+            check_right()?;
+        }
         let attachment = match call {
             Call::Register {
                 instance,
@@ -71,9 +81,13 @@ impl Sessions {
                 return Ok(Some(Reply::Finished));
             }
             Call::Catalog(call) => {
-                return Ok(Some(Reply::Catalog(Box::new(
-                    Box::pin(self.0.catalog.handle_call(identity, call)).await?,
-                ))));
+                let result = Box::pin(self.0.catalog.handle_call(identity, call)).await;
+                // The result may come from a later state than the first check.
+                if !matches!(right, Some(Right::Publish(_))) || result.is_err() {
+                    check_right()?;
+                }
+                self.send_grants(client);
+                return Ok(Some(Reply::Catalog(Box::new(result?))));
             }
             Call::Admin(call) => {
                 return Ok(Some(Reply::Admin(

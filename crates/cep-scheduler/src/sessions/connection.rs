@@ -46,6 +46,7 @@ pub(super) async fn serve_connection(
     let client = Arc::new(Client {
         identity,
         address,
+        sent_grants: parking_lot::Mutex::default(),
         queue,
         overflow: Notify::new(),
     });
@@ -63,6 +64,7 @@ pub(super) async fn serve_connection(
         biased;
         () = announce_leadership(&client, leadership.clone()) => Ok(()),
         () = announce_revocations(&client, sessions.0.endpoint.watch_revocations()) => Ok(()),
+        () = sessions.announce_grants(&client) => Ok(()),
         () = announce_node_addresses(&client, sessions) => Ok(()),
         result = write_with_heartbeats(&mut writer, &mut outgoing, heartbeat, get_interval) => result,
         result = read_messages(sessions, &client, &mut reader, &stream) => result,

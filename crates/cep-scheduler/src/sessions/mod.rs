@@ -9,6 +9,7 @@ mod admin;
 mod calls;
 mod client;
 mod connection;
+mod grants;
 mod leader_thread;
 mod liveness;
 mod outbox;

@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 
-use cep_messages::log::Command;
+use cep_messages::log::{Author, Change};
 use cep_messages::revocation::{Revocations, UnixMilliseconds};
 use cep_messages::session::CallError;
 use cep_transport::{Identity, Role, get_unix_milliseconds, validate_name};
 
 use super::Sessions;
+use crate::access::{get_author, propose_change};
 
 impl Sessions {
     /// Adds each applied revocation to the endpoint, from which the connections announce it.
@@ -54,7 +55,34 @@ impl Sessions {
         let revocations = self.0.endpoint.watch_revocations().borrow().clone();
         let time = time.max(revocations.compute_next_time(&name, get_unix_milliseconds()));
         tracing::info!("{:?} revokes the credentials of {name:?}", caller.name);
-        let command = Command::RevokeCredentials { name, time };
-        self.0.raft.propose(command).await.map(|_| time)
+        let change = Change::RevokeCredentials { name, time };
+        propose_change(&self.0.raft, get_author(caller), change).await?;
+        Ok(time)
+    }
+
+    /// Logs an issue. Its `caller` is a credential that `issuer` has made with the authority's key.
+    pub(super) async fn record_credential(
+        &self,
+        caller: &Identity,
+        issuer: String,
+        name: String,
+        role: String,
+    ) -> Result<(), CallError> {
+        if caller.role != Role::Scheduler {
+            return Err(CallError::Denied(format!(
+                "logging a credential requires a scheduler credential, but {:?} has role {}",
+                caller.name, caller.role
+            )));
+        }
+        ([&issuer, &name, &role]
+            .into_iter()
+            .try_for_each(|text| validate_name(text)))
+        .map_err(|error| CallError::Invalid(error.to_string()))?;
+        let author = Author {
+            name: issuer,
+            is_scheduler: true,
+        };
+        let change = Change::IssueCredential { name, role };
+        propose_change(&self.0.raft, author, change).await.map(drop)
     }
 }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RequestId};
+use cep_messages::access::ChangeEntry;
 use cep_messages::admin::{
     AdminCall, AdminReply, MAX_REQUESTS_PER_PAGE, Overview, ReplicaState, ReplicaStatus,
     RequestStatus, SchedulerStatus,
@@ -166,6 +167,19 @@ fn unwrap_admin_reply(reply: Reply) -> Result<AdminReply, Error> {
 }
 
 impl SchedulerClient {
+    /// Returns the logged changes whose numbers exceed `after`, the oldest first.
+    pub async fn list_changes(&self, after: u64) -> Result<Vec<ChangeEntry>, Error> {
+        let mut entries: Vec<ChangeEntry> = Vec::new();
+        loop {
+            let after = entries.last().map_or(after, |entry| entry.number);
+            match self.call_admin(AdminCall::ListChanges { after }).await? {
+                AdminReply::Changes(page) if page.is_empty() => return Ok(entries),
+                AdminReply::Changes(page) => entries.extend(page),
+                _ => return Err(describe_wrong_reply("log")),
+            }
+        }
+    }
+
     /// Executes an operator's call like [`Self::call`].
     pub async fn call_admin(&self, call: AdminCall) -> Result<AdminReply, Error> {
         unwrap_admin_reply(self.call(Call::Admin(call)).await?)

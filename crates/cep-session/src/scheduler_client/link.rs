@@ -218,6 +218,10 @@ impl Link {
                 }
             }
             FromScheduler::Revocations(revocations) => endpoint.add_revocations(&revocations),
+            FromScheduler::Grants {
+                grants,
+                is_complete,
+            } => endpoint.grants().add_trusted(*grants, is_complete),
             FromScheduler::NodeAddresses(nodes) => endpoint.locator().add_addresses(nodes),
             FromScheduler::Notice(key, notice) => self.deliver(key, SessionInput::Notice(notice)),
             FromScheduler::Leadership(_)

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
-use cep_layout::{Hash, Location, VersionInfo, VersionName};
+use cep_layout::{Hash, Location, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Reply};
 use cep_transport::{Config, Endpoint, SchedulerAddress};
@@ -150,6 +150,19 @@ impl SchedulerClient {
                 version.format_digest()
             ))),
             _ => Ok(()),
+        }
+    }
+
+    /// Fails if the grants that this process knows deny `version` to its credential. It makes no call.
+    pub fn check_access(&self, version: VersionId) -> Result<(), Error> {
+        let (identity, known) = (
+            self.endpoint().identity(),
+            self.endpoint().grants().get_known(),
+        );
+        match known.is_complete {
+            true => Ok(known.check_reader(identity, version)?),
+            // The table may be that of a replica which has yet to catch up.
+            false => Ok(()),
         }
     }
 

@@ -87,7 +87,10 @@ pub(super) async fn follow_agent(
                         );
                     }
                     FromProxy::Forwarded(message) => {
-                        link.record_reception(Instant::now());
+                        // An agent also sends its grants without a leader.
+                        if !matches!(message, FromScheduler::Grants { .. }) {
+                            link.record_reception(Instant::now());
+                        }
                         link.route_message(addresses.endpoint(), message);
                     }
                 }

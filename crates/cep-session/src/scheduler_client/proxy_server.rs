@@ -33,10 +33,17 @@ impl SchedulerClient {
         let start = crate::get_next_tick();
         let mut heartbeats = interval_at(start, AGENT_HEARTBEAT_INTERVAL);
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+        let mut grants = self.endpoint().grants().watch_changes();
         view.mark_changed();
+        grants.mark_changed();
         loop {
             let message = tokio::select! {
                 biased;
+                // First, so that a table precedes the replies that have followed it.
+                Ok(()) = grants.changed() => {
+                    let known = grants.borrow_and_update();
+                    FromProxy::Forwarded(FromScheduler::Grants { grants: Box::new(known.signed.clone()), is_complete: known.is_complete })
+                }
                 Ok(()) = view.changed() => {
                     let view = view.borrow_and_update();
                     if leader.as_ref().zip(view.leader.as_ref()).is_some_and(|(old, new)| Arc::ptr_eq(old, new)) {
@@ -96,9 +103,14 @@ impl SchedulerClient {
         }
     }
 
-    /// Returns once the replicas have accepted the credential, or with the error if they refuse it.
+    /// Returns once a leader has accepted the credential and sent its grants, or with the error if the
+    /// replicas refuse it.
     pub async fn wait_for_acceptance(&self) -> Result<(), crate::Error> {
-        self.wait_for_view(LeaderView::get_result).await.map(drop)
+        self.wait_for_view(LeaderView::get_result).await?;
+        let mut grants = self.endpoint().grants().watch_changes();
+        // The endpoint has a sender.
+        let _ = grants.wait_for(|known| known.is_complete).await;
+        Ok(())
     }
 
     /// Returns once the replicas refuse the credential, as when it is revoked or has expired.

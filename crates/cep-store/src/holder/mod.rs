@@ -29,6 +29,7 @@ mod file_sample;
 mod file_sync;
 mod fragment;
 mod free_space;
+mod grants;
 mod groups;
 mod holdings;
 mod identity;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cep_messages::admin::{AdminCall, AdminReply};
-use cep_messages::revocation::{REVOCATION_TIME_OFFSET, UnixMilliseconds};
+use cep_messages::revocation::{REVOCATION_TIME_OFFSET, Revocations, UnixMilliseconds};
 use cep_messages::share::Weight;
+use cep_peer::SchedulerClient;
 use cep_scheduler::raft::query_revocations;
 use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential, issue_credential_after};
 use cep_transport::{Config, CredentialClock, Role, validate_name};
@@ -14,6 +15,9 @@ use cep_transport::{Config, CredentialClock, Role, validate_name};
 use crate::arguments::{ConfigArguments, parse_duration};
 use crate::exit::build_invalid_error;
 use crate::terminal::print_line;
+
+/// How long an issue waits for a leader to log it.
+const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Manage credentials
 #[derive(clap::Subcommand)]
@@ -121,7 +125,20 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
             path.display()
         )));
     }
-    let revocation_time = find_revocation_time(config_path, &name, &path).await?;
+    // The configuration's own credential may be expired or revoked. This one stays in memory.
+    let issuer_name = format!("issuer-{:016x}", rand::random::<u64>());
+    let issuer = issue_credential(config_path, Role::Scheduler, &issuer_name, DEFAULT_VALIDITY)?;
+    let lists = query_revocations(&issuer).await?;
+    let revocation_time = find_revocation_time(config_path, &issuer, &lists, &name, &path)?;
+    // First, so that an interruption leaves no credential without an entry.
+    let call = AdminCall::RecordCredential {
+        issuer: Config::load(config_path)?.get_identity()?.name,
+        name: name.clone(),
+        role: role.to_string(),
+    };
+    if !(has_majority(&issuer, &lists) && record_credential(&issuer, call).await) {
+        tracing::warn!("no leader has answered, so `cep log` may lack this credential");
+    }
     let validity = valid_for.unwrap_or(DEFAULT_VALIDITY);
     issue_credential_after(config_path, role, &name, weight, validity, revocation_time)?
         .save(&path)?;
@@ -129,22 +146,33 @@ async fn write_credential(arguments: IssueArguments, config: &ConfigArguments) -
     Ok(())
 }
 
-/// Returns the time of the last revocation of `name`, by the schedulers and by the record beside the key.
+fn has_majority(issuer: &Config, lists: &[Revocations]) -> bool {
+    lists.len() > issuer.schedulers.len() / 2
+}
+
+/// Returns whether a leader has executed `call` within [`LOGGING_TIMEOUT`].
+async fn record_credential(issuer: &Config, call: AdminCall) -> bool {
+    let record = async { SchedulerClient::new(issuer)?.call_admin(call).await };
+    matches!(
+        tokio::time::timeout(LOGGING_TIMEOUT, record).await,
+        Ok(Ok(_))
+    )
+}
+
+/// Returns the time of the last revocation of `name`, by the schedulers' `lists` and by the record beside the key.
 ///
 /// Without a majority of the schedulers, it fails if that record shows a sign of being incomplete.
-async fn find_revocation_time(
+fn find_revocation_time(
     config_path: &Path,
+    issuer: &Config,
+    lists: &[Revocations],
     name: &str,
     output_path: &Path,
 ) -> Result<UnixMilliseconds> {
-    // The configuration's own credential may be expired or revoked. This one stays in memory.
-    let issuer_name = format!("issuer-{:016x}", rand::random::<u64>());
-    let issuer = issue_credential(config_path, Role::Scheduler, &issuer_name, DEFAULT_VALIDITY)?;
-    let lists = query_revocations(&issuer).await?;
     let reported_times = lists.iter().filter_map(|list| list.get_time(name));
     let reported_time = reported_times.max().unwrap_or(0);
     let clock = CredentialClock::new(config_path, name)?;
-    if lists.len() > issuer.schedulers.len() / 2 {
+    if has_majority(issuer, lists) {
         let recorded_time = clock
             .record_time(reported_time)
             .or_else(|_| clock.read_time());

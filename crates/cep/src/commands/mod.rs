@@ -13,6 +13,7 @@ mod forget_node;
 mod gateway;
 pub mod get;
 mod init;
+mod log;
 mod ls;
 mod mount;
 mod node;
@@ -71,6 +72,7 @@ enum Command {
     Status(status::Arguments),
     Requests(requests::Arguments),
     Cancel(cancel::Arguments),
+    Log(log::Arguments),
     Init(init::Arguments),
     #[command(subcommand)]
     Credential(credential::Arguments),
@@ -143,6 +145,7 @@ impl Cli {
             Command::Status(arguments) => run_client(status::run(arguments, config)),
             Command::Requests(arguments) => run_client(requests::run(arguments, config)),
             Command::Cancel(arguments) => run_client(cancel::run(arguments, config)),
+            Command::Log(arguments) => run_client(log::run(arguments, config)),
             Command::Init(arguments) => init::run(&arguments),
             Command::Credential(arguments) => run_client(credential::run(arguments, config)),
             Command::Scheduler(arguments) => run_scheduler(scheduler::run(arguments, config)),

@@ -279,6 +279,13 @@ fn repair_copies_archived_versions(commit: &str) {
     let cluster = start_archived_cluster(commit);
     for dataset in DATASETS {
         let command = format!("dataset set {dataset} --copies 3");
+        cluster.cep(&command).expect_failure(1, &["has no owner"]);
+        let restriction = format!(
+            "dataset set {dataset} --owner publisher --readers none --config cluster/scheduler.toml"
+        );
+        cluster.cep(&restriction).expect_success();
+        (cluster.cep(&format!("ls {dataset}@sealed --config cluster/reader.toml")))
+            .expect_failure(1, &["is not a reader"]);
         cluster.cep(&command).expect_success();
     }
     let names = DATASETS.map(|dataset| format!("{dataset}@sealed"));

@@ -2,6 +2,7 @@
 //!
 //! Each module covers one topic, and each test starts its own cluster. `harness` has the helpers.
 
+mod access;
 mod addresses;
 mod agent;
 mod bad_input;

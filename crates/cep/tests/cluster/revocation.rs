@@ -5,7 +5,8 @@ use std::time::Duration;
 use cep_messages::admin::AdminCall;
 use cep_messages::session::MAX_FRAME_BYTES;
 use cep_peer::SchedulerClient;
-use cep_transport::{Config, Endpoint, Error, Service, get_unix_milliseconds};
+use cep_transport::credentials::{DEFAULT_VALIDITY, issue_credential};
+use cep_transport::{Config, Endpoint, Error, Role, Service, get_unix_milliseconds};
 
 use crate::harness::{Cluster, Worker, generate_bytes, wait_until};
 use crate::scheduler_recovery::{
@@ -146,8 +147,13 @@ fn name_of_a_stopped_scheduler_is_refused_by_a_leader_that_has_never_seen_it() {
     let [leader, other, absent] = list_replicas(&cluster);
     let run_as_scheduler =
         |command: &str| cluster.cep(&format!("{command} {WITH_SCHEDULER_CONFIG}"));
-    run_as_scheduler("credential issue --role scheduler --name host9 --output host9.toml")
-        .expect_success();
+    // `cep credential issue` would put the name into the log by itself.
+    let config_path = cluster.get_path("cluster/scheduler.toml");
+    let config = issue_credential(&config_path, Role::Scheduler, "host9", DEFAULT_VALIDITY);
+    config
+        .unwrap()
+        .save(cluster.get_path("host9.toml"))
+        .unwrap();
     cluster.kill(&absent);
     let command = format!("scheduler --name {absent} --data cluster/{absent} --config host9.toml");
     let replica = cluster.cep(&command).spawn();

@@ -217,7 +217,11 @@ async fn every_role_is_denied_the_calls_of_the_other_roles() {
             .into_iter()
             .filter(|(permitted, _)| *permitted != role)
         {
-            assert_denied(&client, role, call).await;
+            let is_removal = matches!(call, Call::Catalog(CatalogCall::Remove { .. }));
+            // A scheduler credential manages every dataset.
+            if !(is_removal && role == Role::Scheduler) {
+                assert_denied(&client, role, call).await;
+            }
         }
     }
     assert_eq!(

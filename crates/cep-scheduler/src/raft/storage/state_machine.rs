@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use cep_core::catalog::SealedContent;
 use cep_messages::DecodeError;
 use cep_messages::catalog::CatalogCommand;
-use cep_messages::log::Command;
+use cep_messages::log::{Change, Command};
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
@@ -133,17 +133,23 @@ impl Shared {
 
     /// Decodes the manifest that `command` commits, if it does. Keep the result until it is applied.
     fn prepare_seal(&self, command: &Command) -> Option<Arc<SealedContent>> {
-        let &Command::Catalog(
-            CatalogCommand::CommitSeal {
-                version, attempt, ..
-            }
-            | CatalogCommand::CommitSealWithTime {
-                version, attempt, ..
-            }
-            | CatalogCommand::CommitChildSeal {
-                version, attempt, ..
-            },
-        ) = command
+        let (Command::Catalog(command)
+        | Command::Authored {
+            change: Change::Catalog(command),
+            ..
+        }) = command
+        else {
+            return None;
+        };
+        let &(CatalogCommand::CommitSeal {
+            version, attempt, ..
+        }
+        | CatalogCommand::CommitSealWithTime {
+            version, attempt, ..
+        }
+        | CatalogCommand::CommitChildSeal {
+            version, attempt, ..
+        }) = command
         else {
             return None;
         };

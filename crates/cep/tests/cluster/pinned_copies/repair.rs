@@ -24,7 +24,8 @@ fn has_pinned_file(cluster: &Cluster, node: &str) -> bool {
 fn settings_are_stored_and_bad_ones_are_refused() {
     let cluster = Cluster::start(1);
     cluster.cep("dataset set ocean --copies 3").expect_success();
-    let expected = json!([{"name": "ocean", "copies": 3, "repair_after_s": 90.0}]);
+    let expected = json!([{"name": "ocean", "copies": 3, "repair_after_s": 90.0,
+        "owner": "publisher", "readers": null, "publishers": null}]);
     assert_eq!(
         run_json(&cluster, "dataset set ocean --repair-after 90s", 0),
         expected
