@@ -129,6 +129,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 
 ## Reviews
 
+- [Review of the access rules](review-access.md)
 - [Review of the host agent, the data path and the mount's split reads](review-agent.md)
 - [Review of the catalog and the leader at scale](review-catalog.md)
 - [Review of drain, replicate and scrub](review-copies.md)

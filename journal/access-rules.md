@@ -20,7 +20,7 @@ A table lists what is restricted, so a server that lacks an entry would serve. F
 
 1. **A version enters the table when it is opened,** under each ID that a pull can have: its layer's and its chain's. Chains never span datasets.
 2. **A leader sends its table before any catalog reply.** Every server learns roots or tasks from such a reply, so it knows a version's rule before its bytes. An agent forwards both in that order.
-3. **A process serves only nodes until a leader has sent a table.** A follower's table, or one from a peer, may be old, and so only restricts further or replaces an earlier one.
+3. **A process serves only nodes until a leader has sent a table.** A follower's table, or one from a peer, may be old, and so is only merged with the known ones.
    A node trusts its file instead, which it syncs before it adopts or copies a restricted version. A cache needs a leader's records after a restart anyway.
 4. **A removed version stays in the table,** since holders and caches drop its bytes later. The limit is 8,192.
 
@@ -38,7 +38,7 @@ The mount and the gateway already asked about a version every 2 s; they now also
 - Names, sizes and digests of versions stay visible, since the status and `cep ls --node` sum over all.
 - A worker's error may have a file name, and the page's search would reveal it by its matches. The status therefore has no error of a restricted dataset, for anybody.
 - A mount gives `EIO`, and a gateway 503, as for a revoked credential, so that no reader takes a denial for an absent chunk.
-- A revision is the later of the previous one plus 1 and the leader's clock. The clock only orders a change after those that a restore has undone, as for [revocations](revocation.md).
+- Revisions are ordered by the cluster's epoch first, and peers merge tables. The [review](review-access.md) has the reasons.
 
 ## What went wrong
 
@@ -66,8 +66,5 @@ Large tables, and the leader under 128,000 tasks, were not measured.
 ## What remains
 
 - Each change sends the whole table to every peer. It has up to 10 bytes for each restricted version, so a cluster with thousands of those and 100,000 workers without agents needs differences.
-- A replica announces only what it has applied. The leader confirms a change with a further round, so a majority normally knows of the commit. But if all replicas then restart and elect no leader,
-  they announce the table of their snapshots, whereas revocations are read from the log. A node that was down during the change then keeps its table until the election.
-- After a restore, the next table omits the versions that the catalog has lost, although nodes keep their files.
 - The leader does not close the session of a removed reader. The worker ends by itself, and its sources refuse it in any case.
 - There are no groups, and no log of reads.

@@ -6,9 +6,10 @@ mod format_3;
 mod format_4;
 
 use cep_layout::PeerId;
+use cep_messages::access::GrantRevision;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::log::{Applied, Author, Change, Command, CommandResult, RequestCommand};
-use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations, UnixMilliseconds};
+use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
@@ -87,15 +88,20 @@ impl ClusterState {
             Command::Authored {
                 author,
                 time,
+                epoch_number,
                 change,
             } => {
+                // Within an epoch, `time` orders a change after those that a restore without `cep recover` has undone.
+                let min_revision =
+                    GrantRevision::from(epoch_number) << 64 | GrantRevision::from(time);
                 let action = describe_change(&self.catalog, &change);
-                let applied = self.apply_change(log_index, &author, time, change)?;
+                let applied = self.apply_change(log_index, &author, min_revision, change)?;
                 if let Some(action) = action {
                     self.access.log.append_entry(time, &author.name, action);
                 }
                 Ok(applied)
             }
+            Command::ConfirmGrants(_) => Ok(Applied::Done),
         }
     }
 
@@ -103,7 +109,7 @@ impl ClusterState {
         &mut self,
         log_index: u64,
         author: &Author,
-        time: UnixMilliseconds,
+        min_revision: GrantRevision,
         change: Change,
     ) -> CommandResult {
         match change {
@@ -111,7 +117,7 @@ impl ClusterState {
                 let effect = (self.access).authorize_command(&self.catalog, author, &command)?;
                 let applied = self.apply(log_index, Command::Catalog(command))?;
                 if let Some(effect) = effect {
-                    (self.access).record_command(&self.catalog, author, time, effect);
+                    (self.access).record_command(&self.catalog, author, min_revision, effect);
                 }
                 Ok(applied)
             }
@@ -120,7 +126,13 @@ impl ClusterState {
                 settings,
                 access,
             } => (self.access)
-                .change_dataset(&mut self.catalog, (author, time), dataset, settings, access)
+                .change_dataset(
+                    &mut self.catalog,
+                    (author, min_revision),
+                    dataset,
+                    settings,
+                    access,
+                )
                 .map(|reply| Applied::Catalog(Box::new(reply))),
             Change::ForgetNode(node) => self.apply(log_index, Command::ForgetNode(node)),
             Change::RevokeCredentials { name, time } => {

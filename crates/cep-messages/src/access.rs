@@ -10,6 +10,9 @@ use crate::call_error::CallError;
 use crate::repair::DatasetSettings;
 use crate::revocation::UnixMilliseconds;
 
+/// The limit of the versions that stay restricted although a later table omits them. The newest stay.
+const MAX_OMITTED_VERSION_COUNT: usize = 16_384;
+
 /// The names of some credentials.
 pub type NameSet = BTreeSet<String>;
 
@@ -66,21 +69,28 @@ pub struct ChangeEntry {
     pub count: u64,
 }
 
+/// Orders the changes of grants. The upper 64 bits are the number of the cluster's epoch at the change.
+pub type GrantRevision = u128;
+
 /// The credentials, other than those of nodes and schedulers, that may read one dataset.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     pub dataset: String,
     pub names: NameSet,
+    /// That of the last command that has set the owner or a list of `dataset`.
+    pub revision: GrantRevision,
 }
 
-/// The grants of all datasets with a list of readers. A table replaces one with a lower revision.
+/// The grants of all datasets with a list of readers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GrantTable {
     /// Zero until the first list of readers.
-    pub revision: u64,
+    pub revision: GrantRevision,
     pub grants: Vec<Grant>,
     /// The index in `grants` for each ID under which a server may have bytes of that dataset.
     pub versions: BTreeMap<VersionId, u32>,
+    /// The datasets whose last change was `--readers all`, with its revision.
+    pub public_datasets: BTreeMap<String, GrantRevision>,
 }
 
 impl GrantTable {
@@ -89,13 +99,55 @@ impl GrantTable {
         let index = *self.versions.get(&version.get_root())?;
         self.grants.get(index as usize)
     }
+
+    /// Returns the versions of both tables, with the later rule of each dataset. A table from after a restore
+    /// thus lifts no restriction that it merely lacks.
+    pub fn merge_table(&self, other: &Self) -> Self {
+        let (earlier, later) = match self.revision < other.revision {
+            true => (self, other),
+            false => (other, self),
+        };
+        let mut rules = BTreeMap::new();
+        for table in [earlier, later] {
+            let restricted = (table.grants.iter()).map(|it| (&it.dataset, (it.revision, Some(it))));
+            let public = (table.public_datasets.iter()).map(|(name, &it)| (name, (it, None)));
+            for (dataset, rule) in restricted.chain(public) {
+                let known = rules.entry(dataset).or_insert(rule);
+                if rule.0 >= known.0 {
+                    *known = rule;
+                }
+            }
+        }
+        let (mut merged, mut indexes) = (Self::default(), BTreeMap::new());
+        merged.revision = later.revision;
+        for (dataset, (revision, grant)) in rules {
+            if let Some(grant) = grant {
+                indexes.insert(dataset, merged.grants.len() as u32);
+                merged.grants.push(grant.clone());
+            } else {
+                merged.public_datasets.insert(dataset.clone(), revision);
+            }
+        }
+        let convert = |table: &Self, (&id, &index): (&VersionId, &u32)| {
+            let dataset = &table.grants.get(index as usize)?.dataset;
+            Some((id, *indexes.get(dataset)?))
+        };
+        let omitted = (earlier.versions.iter().rev())
+            .filter(|(id, _)| !later.versions.contains_key(id))
+            .filter_map(|it| convert(earlier, it));
+        let listed = later.versions.iter().filter_map(|it| convert(later, it));
+        merged.versions = listed
+            .chain(omitted.take(MAX_OMITTED_VERSION_COUNT))
+            .collect();
+        merged
+    }
 }
 
 /// An encoded [`GrantTable`] that any peer can pass on. Revision 0 is empty and has no signature.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedGrants {
     /// That of `table`. It saves verifying a table that is not new.
-    pub revision: u64,
+    pub revision: GrantRevision,
     pub table: Bytes,
     /// The certificate of the scheduler that has signed `table`, in DER.
     pub certificate: Bytes,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::access::AccessChange;
+use crate::access::{AccessChange, GrantRevision};
 use crate::call_error::CallError;
 use crate::catalog::{CatalogCommand, CatalogReply};
 use crate::repair::SettingsChange;
@@ -54,8 +54,12 @@ pub enum Command {
     Authored {
         author: Author,
         time: UnixMilliseconds,
+        /// The number of the leader's epoch.
+        epoch_number: u64,
         change: Change,
     },
+    /// Changes nothing. Its presence in a log proves that the earlier entry with this revision is committed.
+    ConfirmGrants(GrantRevision),
 }
 
 /// The credential that has asked for a [`Change`].

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use cep_layout::VersionId;
+use cep_messages::access::GrantTable;
 use cep_session::save_changes;
 use cep_store::holder::{HolderError, NodeDirectory};
 use cep_transport::Grants;
@@ -16,22 +17,24 @@ pub(super) struct GrantFile {
     directory: NodeDirectory,
     grants: Grants,
     /// `None` while the file is unreadable. The lock is held during a write.
-    stored_revision: Mutex<Option<u64>>,
+    stored_table: Mutex<Option<Arc<GrantTable>>>,
 }
 
 impl GrantFile {
     /// Adds the grants in `directory` to `grants`.
     pub fn load(directory: NodeDirectory, grants: Grants) -> Arc<Self> {
-        let stored = directory.read_grants();
-        let stored_revision = Mutex::new(stored.as_ref().ok().map(|signed| signed.revision));
-        match stored {
-            Ok(signed) => grants.add_trusted(signed, true),
+        let mut stored_table = None;
+        match directory.read_grants() {
+            Ok((signed, table)) => {
+                grants.add_stored(signed, &table);
+                stored_table = Some(Arc::new(table));
+            }
             Err(error) => tracing::warn!("serving only nodes until a leader answers: {error}"),
         }
         Arc::new(Self {
             directory,
             grants,
-            stored_revision,
+            stored_table: Mutex::new(stored_table),
         })
     }
 
@@ -42,11 +45,11 @@ impl GrantFile {
 
     /// Makes the known grants durable. It blocks.
     pub fn store_known(&self) -> Result<(), HolderError> {
-        let mut stored_revision = self.stored_revision.lock();
+        let mut stored_table = self.stored_table.lock();
         let known = self.grants.get_known().clone();
-        if known.is_complete && *stored_revision != Some(known.signed.revision) {
-            self.directory.write_grants(&known.signed)?;
-            *stored_revision = Some(known.signed.revision);
+        if known.is_complete && stored_table.as_ref() != Some(&known.table) {
+            self.directory.write_grants(&known.signed, &known.table)?;
+            *stored_table = Some(known.table);
         }
         Ok(())
     }

@@ -119,7 +119,7 @@ pub(crate) fn get_author(identity: &Identity) -> Author {
     }
 }
 
-/// Commits `change` with the current wall clock time.
+/// Commits `change` with the current wall clock time and epoch.
 pub(crate) async fn propose_change(
     raft: &RaftHandle,
     author: Author,
@@ -129,6 +129,7 @@ pub(crate) async fn propose_change(
     (raft.propose(Command::Authored {
         author,
         time,
+        epoch_number: raft.get_leadership().epoch.number,
         change,
     }))
     .await

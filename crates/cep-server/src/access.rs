@@ -1,7 +1,7 @@
 //! Decides which versions one connection may pull, whichever holder, cache or relay would serve them.
 
 use cep_layout::VersionId;
-use cep_messages::access::SignedGrants;
+use cep_messages::access::{GrantRevision, SignedGrants};
 use cep_transport::{Endpoint, Identity, KnownGrants};
 use tokio::sync::watch;
 
@@ -11,7 +11,7 @@ pub(super) struct ReadGuard {
     /// A copy, so that a pull takes no lock.
     grants: KnownGrants,
     /// The revision of the last table that the receiver has got on this connection.
-    sent_revision: Option<u64>,
+    sent_revision: Option<GrantRevision>,
 }
 
 impl ReadGuard {

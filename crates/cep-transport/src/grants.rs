@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cep_layout::VersionId;
-use cep_messages::access::{GrantTable, SignedGrants, describe_read_denial};
+use cep_messages::access::{GrantRevision, GrantTable, SignedGrants, describe_read_denial};
 use cep_messages::session::CallError;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
@@ -14,10 +14,12 @@ use crate::{Identity, Role};
 /// Precedes the signed bytes, so that no signature of a TLS handshake is valid for a table.
 const SIGNATURE_CONTEXT: &[u8] = b"cep grant table\0";
 
-/// The latest table that a process has seen.
+/// What a process has learned from the tables that it has seen.
 #[derive(Clone, Default)]
 pub struct KnownGrants {
+    /// The result of [`GrantTable::merge_table`] for all of them. A scheduler has only its own.
     pub table: Arc<GrantTable>,
+    /// The one with the highest revision.
     pub signed: SignedGrants,
     /// Whether `table` covers every version whose bytes the process has. That holds once a leader has sent
     /// its table, because a leader sends each change before any reply that reveals a new version.
@@ -65,12 +67,12 @@ impl Grants {
         self.known.borrow()
     }
 
-    fn is_new(&self, revision: u64) -> bool {
+    fn is_new(&self, revision: GrantRevision) -> bool {
         revision > self.get_known().table.revision
     }
 
     /// Signs and adds the table of `revision`, if that is new. For a scheduler.
-    pub fn add_own(&self, revision: u64, build_table: impl FnOnce() -> GrantTable) {
+    pub fn add_own(&self, revision: GrantRevision, build_table: impl FnOnce() -> GrantTable) {
         if !self.is_new(revision) {
             return;
         }
@@ -93,20 +95,35 @@ impl Grants {
         });
     }
 
-    /// Adds a table from a scheduler, or from this process's agent or disk. It needs no verification.
+    /// Adds a table from a scheduler, or from this process's agent. It needs no verification.
     pub fn add_trusted(&self, signed: SignedGrants, is_complete: bool) {
-        let table = match self.is_new(signed.revision) {
-            false => None,
-            true => match cep_messages::decode::<GrantTable>(&signed.table) {
+        // A table with a lower revision can have new versions, after a restore.
+        let is_known = [0, self.get_known().signed.revision].contains(&signed.revision);
+        let table = match is_known {
+            true => None,
+            false => match cep_messages::decode::<GrantTable>(&signed.table) {
                 Ok(table) if table.revision == signed.revision => Some(table),
                 _ => return,
             },
         };
+        self.add_table(signed, table.as_ref(), is_complete);
+    }
+
+    /// Adds the fields of an earlier complete [`KnownGrants`].
+    pub fn add_stored(&self, signed: SignedGrants, table: &GrantTable) {
+        self.add_table(signed, Some(table), true);
+    }
+
+    fn add_table(&self, signed: SignedGrants, table: Option<&GrantTable>, is_complete: bool) {
         self.known.send_if_modified(|known| {
-            let table = table.filter(|table| table.revision > known.table.revision);
+            let table = table.map(|table| known.table.merge_table(table));
+            let table = table.filter(|table| *table != *known.table);
             let is_modified = table.is_some() || (is_complete && !known.is_complete);
             if let Some(table) = table {
-                (known.table, known.signed) = (Arc::new(table), signed);
+                known.table = Arc::new(table);
+            }
+            if signed.revision > known.signed.revision {
+                known.signed = signed;
             }
             known.is_complete |= is_complete;
             is_modified

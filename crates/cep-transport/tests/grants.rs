@@ -1,7 +1,7 @@
 //! Which tables of grants a process accepts from other peers.
 
 use cep_layout::VersionId;
-use cep_messages::access::{Grant, GrantTable, SignedGrants};
+use cep_messages::access::{Grant, GrantRevision, GrantTable, SignedGrants};
 use cep_messages::revocation::Revocations;
 use cep_transport::credentials::{Authority, DEFAULT_VALIDITY};
 use cep_transport::{Endpoint, Role};
@@ -17,14 +17,16 @@ fn create_endpoint(authority: &Authority, role: Role, name: &str) -> Endpoint {
 }
 
 /// Returns a table that grants [`VERSION`] to `reader`.
-fn sign_table(signer: &Endpoint, revision: u64, reader: &str) -> SignedGrants {
+fn sign_table(signer: &Endpoint, revision: GrantRevision, reader: &str) -> SignedGrants {
     signer.grants().add_own(revision, || GrantTable {
         revision,
         grants: vec![Grant {
             dataset: "ocean".to_owned(),
             names: [reader.to_owned()].into(),
+            revision,
         }],
         versions: [(VERSION, 0)].into(),
+        public_datasets: Default::default(),
     });
     signer.grants().get_known().signed.clone()
 }

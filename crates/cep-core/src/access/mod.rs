@@ -12,12 +12,12 @@ use std::sync::Arc;
 
 use cep_layout::{VersionId, VersionName};
 use cep_messages::access::{
-    AccessChange, AccessRules, DatasetEntry, Grant, GrantTable, NameSet, describe_read_denial,
+    AccessChange, AccessRules, DatasetEntry, Grant, GrantRevision, GrantTable, NameSet,
+    describe_read_denial,
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::log::Author;
 use cep_messages::repair::{RepairCommand, SettingsChange};
-use cep_messages::revocation::UnixMilliseconds;
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,8 @@ const MAX_RULE_BYTES: usize = 256 << 10;
 const MAX_CLAIMED_NAME_COUNT: usize = 2 * MAX_VERSION_COUNT;
 /// The number of removed versions that keep their grants, since servers drop their bytes later.
 const MAX_REMOVED_VERSION_COUNT: usize = 8192;
+/// The number of datasets whose `--readers all` a table has, for the peers that have missed it.
+const MAX_PUBLIC_DATASET_COUNT: usize = 1024;
 
 /// The lists of a restricted dataset.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,6 +41,8 @@ struct Restriction {
     publishers: Option<NameSet>,
     /// The result of [`Catalog::list_dataset_ids`], if there are `readers`.
     versions: BTreeSet<VersionId>,
+    /// See [`Grant::revision`].
+    revision: GrantRevision,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,7 +54,9 @@ pub struct AccessState {
     restrictions: Arc<BTreeMap<String, Restriction>>,
     /// The IDs that have left [`Restriction::versions`], the oldest first, with their datasets.
     removed_versions: Arc<VecDeque<(VersionId, String)>>,
-    grant_revision: u64,
+    /// See [`GrantTable::public_datasets`]. The oldest is first.
+    public_datasets: Arc<VecDeque<(String, GrantRevision)>>,
+    grant_revision: GrantRevision,
     pub log: ChangeLog,
 }
 
@@ -81,13 +87,14 @@ impl AccessState {
     }
 
     /// Changes whenever [`Self::build_grants`] does.
-    pub fn get_grant_revision(&self) -> u64 {
+    pub fn get_grant_revision(&self) -> GrantRevision {
         self.grant_revision
     }
 
     pub fn build_grants(&self) -> GrantTable {
         let (mut table, mut indexes) = (GrantTable::default(), BTreeMap::new());
         table.revision = self.grant_revision;
+        table.public_datasets = self.public_datasets.iter().cloned().collect();
         for (dataset, restriction) in self.restrictions.iter() {
             let Some(readers) = &restriction.readers else {
                 continue;
@@ -98,6 +105,7 @@ impl AccessState {
             table.grants.push(Grant {
                 dataset: dataset.clone(),
                 names: readers.iter().chain(managers).cloned().collect(),
+                revision: restriction.revision,
             });
             (table.versions).extend(restriction.versions.iter().map(|&id| (id, index)));
             indexes.insert(dataset, index);
@@ -231,7 +239,7 @@ impl AccessState {
         &mut self,
         catalog: &Catalog,
         author: &Author,
-        time: UnixMilliseconds,
+        min_revision: GrantRevision,
         effect: Effect,
     ) {
         let name = match effect {
@@ -249,7 +257,7 @@ impl AccessState {
             }
         };
         if self.has_readers(name.get_dataset()) {
-            self.update_grants(catalog, name.get_dataset(), time);
+            self.update_grants(catalog, name.get_dataset(), min_revision);
         }
     }
 
@@ -257,9 +265,8 @@ impl AccessState {
         (self.restrictions.get(dataset)).is_some_and(|it| it.readers.is_some())
     }
 
-    fn update_grants(&mut self, catalog: &Catalog, dataset: &str, time: UnixMilliseconds) {
-        // The clock only orders this revision after those that a restore has undone.
-        self.grant_revision = time.max(self.grant_revision + 1);
+    fn update_grants(&mut self, catalog: &Catalog, dataset: &str, min_revision: GrantRevision) {
+        self.grant_revision = min_revision.max(self.grant_revision + 1);
         let Some(restriction) = Arc::make_mut(&mut self.restrictions).get_mut(dataset) else {
             return;
         };
@@ -279,7 +286,7 @@ impl AccessState {
     pub(crate) fn change_dataset(
         &mut self,
         catalog: &mut Catalog,
-        (author, time): (&Author, UnixMilliseconds),
+        (author, min_revision): (&Author, GrantRevision),
         dataset: String,
         change: SettingsChange,
         access: AccessChange,
@@ -302,7 +309,7 @@ impl AccessState {
             }
             rules.owner = Some(owner);
         }
-        // After a restore, peers have a later table, which only a new revision replaces.
+        // After a restore, peers may have a later rule, so setting the same list also needs a new revision.
         let sets_readers = access.readers.is_some();
         let opens_publishing = access.publishers == Some(None);
         rules.readers = access.readers.unwrap_or(rules.readers);
@@ -320,10 +327,26 @@ impl AccessState {
         catalog.apply_repair_command(command)?;
         self.store_rules(&dataset, rules);
         if sets_readers || (changes_names && self.has_readers(&dataset)) {
-            self.update_grants(catalog, &dataset, time);
+            self.update_grants(catalog, &dataset, min_revision);
+            self.record_rule_revision(&dataset);
         }
         let datasets = self.list_datasets(catalog, Some(&dataset));
         Ok(CatalogReply::Datasets(datasets))
+    }
+
+    /// Makes the current rule of `dataset` replace the one that peers have.
+    fn record_rule_revision(&mut self, dataset: &str) {
+        let public_datasets = Arc::make_mut(&mut self.public_datasets);
+        public_datasets.retain(|(name, _)| name != dataset);
+        match Arc::make_mut(&mut self.restrictions).get_mut(dataset) {
+            Some(it) if it.readers.is_some() => it.revision = self.grant_revision,
+            _ => public_datasets.push_back((dataset.to_owned(), self.grant_revision)),
+        }
+        public_datasets.drain(
+            ..public_datasets
+                .len()
+                .saturating_sub(MAX_PUBLIC_DATASET_COUNT),
+        );
     }
 
     fn check_capacity(&self, dataset: &str, rules: &AccessRules) -> Result<(), CallError> {

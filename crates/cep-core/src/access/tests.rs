@@ -23,6 +23,7 @@ impl StateFixture {
         self.apply(Command::Authored {
             author,
             time: self.time,
+            epoch_number: 0,
             change,
         })
     }
@@ -211,6 +212,53 @@ fn grants_cover_stored_new_and_removed_versions_under_every_id() {
     };
     fixture.set_as("ann", "ocean", change).unwrap();
     assert!(fixture.state.access.build_grants().versions.is_empty());
+}
+
+#[test]
+fn peer_keeps_the_grants_that_a_restore_has_lost_until_the_readers_are_set() {
+    let mut fixture = StateFixture::new();
+    (fixture.set_as("ann", "ice", create_reader_change("cat eve"))).unwrap();
+    let backup = fixture.state.clone();
+    let lost = fixture.open_as("ann", "ice@v1").unwrap();
+    // The leader's clock is far ahead.
+    fixture.time += 1_000_000;
+    (fixture.set_as("ann", "ice", create_reader_change("cat"))).unwrap();
+    let mut known = fixture.state.access.build_grants();
+    (fixture.state, fixture.time) = (backup, 0);
+    let new = fixture.open_as("ann", "ice@v2").unwrap();
+
+    let all = AccessChange {
+        readers: Some(None),
+        ..AccessChange::default()
+    };
+    for (access, expected) in [
+        (AccessChange::default(), parse_names("ann cat")),
+        (create_reader_change("dan"), parse_names("ann dan")),
+        (all, None),
+    ] {
+        let command = Command::Authored {
+            author: Author {
+                name: "ann".to_owned(),
+                is_scheduler: false,
+            },
+            time: 0,
+            epoch_number: 1,
+            change: Change::Dataset {
+                dataset: "ice".to_owned(),
+                settings: SettingsChange::default(),
+                access,
+            },
+        };
+        fixture.apply(command).unwrap();
+        let previous = known.clone();
+        known = known.merge_table(&fixture.state.access.build_grants());
+
+        assert_eq!(known.merge_table(&previous), known);
+        for version in [lost, new] {
+            let names = known.find_grant(version).map(|grant| grant.names.clone());
+            assert_eq!(names, expected);
+        }
+    }
 }
 
 #[test]

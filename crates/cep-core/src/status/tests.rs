@@ -546,8 +546,10 @@ fn error_belongs_to_one_incarnation_of_the_owner_and_is_truncated_or_hidden() {
     };
     assert_eq!(count_matches(&origins), Some(1));
     origins.grants = Arc::new(GrantTable {
+        public_datasets: Default::default(),
         revision: 1,
         grants: vec![Grant {
+            revision: 1,
             dataset: "ocean".to_owned(),
             names: [OWNER.to_owned()].into(),
         }],

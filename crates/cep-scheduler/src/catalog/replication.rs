@@ -3,7 +3,7 @@
 use cep_core::catalog::Catalog;
 use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo};
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
-use cep_messages::log::Change;
+use cep_messages::log::{Change, Command};
 use cep_messages::publication::{Task, TaskOutput};
 use cep_messages::replication::{
     CopyAction, CopyReport, CopyTask, MAX_HOLDING_NAME_COUNT, ReplicationCall,
@@ -91,15 +91,18 @@ impl CatalogService {
                 (lists.flatten().flatten().chain(&access.owner))
                     .try_for_each(|name| validate_name(name))
                     .map_err(|error| CallError::Invalid(error.to_string()))?;
+                let changes_access = access != Default::default();
                 let change = Change::Dataset {
                     dataset,
                     settings,
                     access,
                 };
                 let reply = self.propose_change(change).await?;
-                // This round tells a majority of the commit, so that it announces the grants without this leader.
-                // A repetition of the call could be denied by the change itself, so a failure is ignored.
-                let _ = self.raft.wait_for_read_barrier().await;
+                if changes_access {
+                    // With this entry, a majority announces the grants without a leader, also after a restart.
+                    let revision = self.raft.read(|state| state.access.get_grant_revision());
+                    self.raft.propose(Command::ConfirmGrants(revision)).await?;
+                }
                 Ok(reply)
             }
             ReplicationCall::ListSettings { dataset } => {

@@ -6,6 +6,7 @@
 mod contact;
 mod context;
 mod epoch;
+mod grants;
 mod handle;
 mod life_cycle;
 mod metadata;
@@ -77,6 +78,7 @@ impl RaftNode {
                 cause,
             })?;
         revocations::enforce_stored_revocations(&endpoint, &storage);
+        grants::sign_stored_grants(&endpoint, &storage);
         let context = ReplicaContext::new(id as u64, &replicas, &endpoint, storage);
         let mut builder = runtime::Builder::new_multi_thread();
         let runtime = build_parallel_runtime(builder.thread_name("raft"), RUNTIME_THREAD_COUNT)

@@ -25,6 +25,7 @@ static REVOCATION_TAGS: LazyLock<[u8; 2]> = LazyLock::new(|| {
             is_scheduler: true,
         },
         time,
+        epoch_number: 0,
         change: Change::ForgetNode(Default::default()),
     };
     [authored, Command::RevokeCredentials { name, time }].map(|it| cep_messages::encode(&it)[0])

@@ -42,7 +42,7 @@ pub(super) struct Client {
     pub identity: Identity,
     pub address: SocketAddr,
     /// The revision of the last grants that were queued, and whether they were complete.
-    pub sent_grants: parking_lot::Mutex<(u64, bool)>,
+    pub sent_grants: parking_lot::Mutex<(cep_messages::access::GrantRevision, bool)>,
     pub(super) queue: mpsc::Sender<Outgoing>,
     pub(super) overflow: Notify,
 }

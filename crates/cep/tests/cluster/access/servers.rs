@@ -22,6 +22,7 @@ use super::{
 };
 use crate::agent::start_agent;
 use crate::harness::{Cluster, TIMEOUT, generate_bytes, wait_for};
+use crate::scheduler_recovery::{WITH_SCHEDULER_CONFIG, start_replica};
 
 /// What a source has answered to a pull.
 #[derive(Debug, PartialEq)]
@@ -213,18 +214,83 @@ async fn holder_protects_shared_bytes_also_after_a_restart_without_schedulers() 
     let address = get_node_address(&cluster, 0);
     let [chain, layer] = [child.id, child.get_catalog_id()].map(|id| Target::new(address, id));
     cluster.cep("cluster down cluster").expect_success();
-    let command =
-        format!("node --data cluster/node-0 --config cluster/node.toml --listen {address}");
 
-    let node = cluster.cep(&command).spawn();
+    let node = start_node(&cluster, address);
     for target in [chain, layer] {
         target.assert_reader(&cluster, "ann", "eve").await;
     }
 
     drop(node);
     cluster.write_file("cluster/node-0/grants", b"");
-    let _node = cluster.cep(&command).spawn();
+    let _node = start_node(&cluster, address);
     chain.assert_reader(&cluster, "cluster/node", "eve").await;
+}
+
+/// Starts a cluster with the unrestricted `ocean@v1` on its only node.
+async fn start_unrestricted(scheduler_count: usize) -> (Cluster, Target) {
+    let cluster = Cluster::start_with(&format!("--nodes 1 --schedulers {scheduler_count}"));
+    for name in ["ann", "eve"] {
+        crate::revocation::issue_reader(&cluster, name, name, "");
+    }
+    cluster.publish_part("ocean@v1", FILE_NAME, 0, b"content", 0..7);
+    cluster.cep("seal ocean@v1").expect_success();
+    let version = resolve_version(&cluster, "ocean@v1").await.id;
+    let holder = Target::new(get_node_address(&cluster, 0), version);
+    (cluster, holder)
+}
+
+fn start_node(cluster: &Cluster, address: SocketAddr) -> crate::harness::Worker {
+    let command = "node --data cluster/node-0 --config cluster/node.toml --listen";
+    cluster.cep(&format!("{command} {address}")).spawn()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holder_learns_a_missed_restriction_from_a_restarted_replica_without_a_leader() {
+    // Both replicas have each committed entry, and neither can lead alone.
+    let (cluster, holder) = start_unrestricted(2).await;
+    cluster.kill("node-0");
+    set_readers(&cluster, "ann");
+    cluster.cep("cluster down cluster").expect_success();
+
+    let _node = start_node(&cluster, holder.address);
+    let _replica = start_replica(&cluster, "scheduler-0", "");
+
+    holder
+        .wait_for_answer(&cluster, "eve", Answer::Denial)
+        .await;
+    holder.assert_reader(&cluster, "ann", "eve").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holder_keeps_the_restrictions_that_a_restore_has_lost() {
+    let (cluster, kept) = start_unrestricted(1).await;
+    let run_script = |script: &str| cluster.build_script(script).expect_success();
+    cluster.kill("scheduler-0");
+    run_script("cp -r cluster/scheduler-0 backup");
+    cluster.restart_missing();
+    set_readers(&cluster, "ann");
+    cluster.publish_part("ocean@v2", FILE_NAME, 0, b"content", 0..7);
+    cluster.cep("seal ocean@v2").expect_success();
+    let lost = Target::new(kept.address, resolve_version(&cluster, "ocean@v2").await.id);
+    cluster.kill("scheduler-0");
+    run_script("rm -r cluster/scheduler-0 && mv backup cluster/scheduler-0");
+    cluster.restart_missing();
+    let command = format!("recover --accept-data-loss {WITH_SCHEDULER_CONFIG}");
+    cluster.cep(&command).expect_success();
+
+    // The node stores the new table before it takes this publication.
+    (cluster.cep("dataset set ice --readers eve")).expect_success();
+    cluster.publish_part("ice@v1", "a", 0, b"content", 0..7);
+    cluster.kill("node-0");
+    let _node = start_node(&cluster, kept.address);
+
+    for target in [kept, lost] {
+        target.assert_reader(&cluster, "ann", "eve").await;
+    }
+    set_readers(&cluster, "all");
+    for target in [kept, lost] {
+        target.wait_for_answer(&cluster, "eve", Answer::Bytes).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -239,10 +305,7 @@ async fn new_reader_brings_its_grant_to_a_holder_that_reaches_no_scheduler() {
     let records = catalog::fetch_records(&client, version, &select_first_file()).await;
     let node = records.unwrap().segments[0].holders[0];
     cluster.cep("cluster down cluster").expect_success();
-    let command = "node --data cluster/node-0 --config cluster/node.toml --listen";
-    let _node = cluster
-        .cep(&format!("{command} {}", holder.address))
-        .spawn();
+    let _node = start_node(&cluster, holder.address);
     holder.assert_reader(&cluster, "ann", "eve").await;
 
     let pool = Pool::new(&client);
