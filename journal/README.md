@@ -9,6 +9,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 ## Measurements
 
 - [Where the time of the main job goes](time-breakdown.md)
+- [The targets, and their results](targets.md)
 - [The baseline](baseline.md)
 - [From 15 to 1,000 machines](real-machines.md)
 - [6,400 processes on one machine](wide-scale.md)
@@ -25,12 +26,12 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [The model of link rates](link-model.md)
 - [Planning for hosts that unite 128 tasks](planner-effort.md)
 - [The slowest seeds of the families](schedule-tails.md)
-- [The requests that decide a job's end](critical-requests.md)
 - [Stages on workers, for selections that overlap in part](union-stages.md)
 - [The cache on idle nodes](cache.md)
 - [Locations for readers without a planner, and caches per site](sites.md)
 - [Fairness between credentials and jobs](fairness.md)
 - [Admission control for overloaded nodes](admission.md)
+- [The requests that decide a job's end](critical-requests.md)
 
 ## The data path
 
@@ -54,6 +55,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [The host agent](host-agent.md)
 - [The CPU time of a host with 128 tasks](host-cpu.md)
 - [The mount and the gateway](mount-and-gateway.md)
+- [Agents whose caches evict](evicting-agents.md)
 
 ## Outputs
 
@@ -119,12 +121,13 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 ## Testing
 
 - [The black-box checker](chaos-checker.md)
-- [The promises, checked through every interface](promise-check.md)
-- [Flaky tests, their causes and their margins](flaky-tests.md)
 - [The fault simulation](fault-simulation.md)
 - [Fuzzing, and the old release's tests](fuzzing.md)
+- [The promises, checked through every interface](promise-check.md)
 - [Checking every fsync against a power loss](power-loss.md)
 - [Checking upgrades and installations](upgrade-checks.md)
+- [Flaky tests](flaky-tests.md)
+- [Import cycles within crates](module-cycles.md)
 - [Audit of the code against its dependencies and its promises](audit.md)
 
 ## Reviews
@@ -137,12 +140,12 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [Review of the failure detector, the leases and admission control](review-detector.md)
 - [Review of the cluster epoch](review-epoch.md)
 - [Review of the absence list and the connection pool](review-holder-and-pool.md)
+- [Review of seven late fixes](review-last-fixes.md)
 - [Review of the mount, the gateway and globs](review-mount.md)
 - [Fault checks that had been loosened, compared with the promises](review-of-weakened-checks.md)
 - [Review of the dataset rules and the Python errors](review-python.md)
 - [Review of automatic repair](review-repair.md)
 - [Review of jobs, sites and stages on workers](review-shares.md)
-- [Review of seven late fixes](review-last-fixes.md)
 - [Review of volatile storage, ranks, users' files and the status (90, 91, 93, 99 to 101, 104, W7, W8, W15)](review-storage-and-status.md)
 - [Review of `NAME@latest`, `--update`, `--appendable` and datasets of many files](review-update.md)
 - [Review of versions with a parent](review-versions.md)
