@@ -18,8 +18,8 @@ The targets for the agent, chains, the log, the gateway, option values and Pytho
   The comparison with Python's `glob` found it within 220 inputs.
 - A saved reader whose digest was an array raised numpy's `ValueError`, and a description whose `variables` was an object opened as an inconsistent
   dataset. Both are now refused.
-- A quarter of the descriptions with one changed value raise a bare `TypeError` or the like, and not `InvalidRequestError`. That needs an edit by hand
-  which leaves valid JSON, so the target requires only that no value is wrong.
+- A quarter of the descriptions with one changed value raised a bare `TypeError` or the like. `open_output` now raises an `InvalidRequestError`
+  that names the file: of 1,000 such inputs, 241 raised another class before, and none after. The target requires only that no value is wrong.
 - Three failures were wrong properties: a table with malformed pages need not merge to itself, a child can be empty, and only the layout of a
   child may have its files in another order than their segments.
 

@@ -220,11 +220,19 @@ class _Output(ExitStack):
             raise InvalidRequestError(
                 f"{path} and {path}{SUFFIX} belong to different versions; download it again"
             )
-        storage, selection = OutputStorage(packed, description.listing), description.selection
-        combined = self.enter_context(
-            open_combined_dataset(storage, selection, description.format_version)
-        )
-        self.subset, self.requests = combined.select_subset(selection.variables, selection.indexes)
+        try:
+            storage, selection = OutputStorage(packed, description.listing), description.selection
+            combined = self.enter_context(
+                open_combined_dataset(storage, selection, description.format_version)
+            )
+            subset = combined.select_subset(selection.variables, selection.indexes)
+        except InvalidRequestError:
+            raise
+        except (AttributeError, LookupError, OverflowError, TypeError, ValueError) as error:
+            raise InvalidRequestError(
+                f"cannot open {path} as {path}{SUFFIX} describes it: {error!r}"
+            ) from error
+        self.subset, self.requests = subset
 
 
 class _OutputHandle:

@@ -116,6 +116,23 @@ def test_bytes_that_an_output_lacks_are_not_invented(
         cep.open_output(output)
 
 
+def test_edited_description_is_named_in_the_error(cluster: LocalCluster, tmp_path: Path) -> None:
+    url, output = publish_snapshot(cluster, tmp_path), tmp_path / "output"
+    cep.download_dataset(url, "so", isel={"lat": 0}, output=output)
+    original = (path := tmp_path / "output.dataset.json").read_text()
+    for part, key, value in [
+        ("selection", "indexes", {"lat": None}),
+        ("selection", "indexes", {"lat": 10**6}),
+        ("selection", "decode_options", None),
+        ("listing", "absent_files", 7),
+    ]:
+        description = json.loads(original)
+        description[part][key] = value
+        path.write_text(json.dumps(description))
+        with pytest.raises(cep.InvalidRequestError, match=r"output\.dataset\.json"):
+            cep.open_output(output)
+
+
 def test_storage_options_reach_the_client(cluster: LocalCluster, tmp_path: Path) -> None:
     with pytest.raises(cep.InvalidRequestError, match="stall_timeout"):
         cep.download_dataset(
