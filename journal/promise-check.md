@@ -26,10 +26,32 @@ the latest, while pairs of faults occur. A model that had written none of the pr
 | A Python download beside two limited tasks of its host | 30 s, and it ended together with one of them | Known issue. A script gave 4.5 s, also with d4e35c2, against 0.6 s on another host and 0.2 s if the slow tasks have `--no-relay`. The check had called it silent, because it did not yet read `get_statistics` |
 | The metrics of a leader, just after an isolation of 1.9 s | It counted a healthy node's bytes as unavailable, 0.14 s before it learned of its successor, to which the node had moved | Known issue. The check now skips the metrics of a scheduler for 3 s after its own fault |
 | Chaos: 8 false reports, and 10 s without a line | A probe beside the run waited 12 s for `fsync`. The restarted holders logged their start only after that, and the killed worker could not exit | The machine. The reports were unconfirmed, and withdrawn 5 s later |
-| Chaos: three Python reads, all through an agent | `RetryError` with the ranges, although there was a majority. In the first, a leader confirmed that loss to others during the 4 s after its report | Not diagnosed. Known issue |
+| Chaos: three Python reads, all through an agent | `RetryError` with the ranges, although there was a majority. In the first, a leader confirmed that loss to others during the 4 s after its report | Known issue, with [its cause](#a-lease-that-outlasts-an-idle-time) |
 | Chaos: the checker could not delete a directory, `Directory not empty` | A Python download had returned 0.3 s before, and a new cluster epoch had begun 0.4 s before | Probably the transfer, which still relays, stored that epoch in its state directory. Not reproduced. Known issue |
 
 The checks had errors too. One did not notice that it had killed a download itself. The other took a file name in a Python error for a holder, 13 times.
+
+## A lease that outlasts an idle time
+
+A process confirms a loss only when its own record of the holder's lease, `leased_until`, has expired. That is 20 s on the monitor's running clock, which
+stops while no watch advances it. A task's monitor is idle while its agent serves it, so a lease from any earlier time keeps up to 20 s. The task then takes over
+with a credit of 8 s, reports after 12 s, and waits 4.2 s for a confirmation. Its clock has run for only 16 s by then.
+
+The first guess was the dead scheduler, which all three runs had. It plays no part: a cluster with one scheduler and one killed holder shows the error.
+
+| The client's reads before the holder is killed | The next read | The read after that |
+|---|---|---|
+| All without an agent | `UnavailableError` after 22.9 s | The same at once |
+| All through an agent | `UnavailableError` after 19.6 s | The same at once |
+| One without, then one through an agent | `RetryError` after 24.3 s | `UnavailableError` after 12.8 s |
+
+The unit test `lease_from_before_an_idle_time_delays_no_confirmation` differs from its passing control only in one earlier reply. None of these options was built:
+
+| Option | Objection |
+|---|---|
+| Keep the lease in real time | After a pause of the process, the reply of one replica that is cut off from the holder could confirm a loss before another replica's reply renews the lease |
+| Advance the clock while a delegated request waits | It omits the time of the direct read before that request, which is long if the holder is paused |
+| Keep a lease that has expired in real time for at most 8 s of running time | Probably right, since two queries fit into that time. It changes the rule that prevents a false status 3, so it needs the long runs of the simulator. The present error is on the safe side |
 
 ## Runs
 

@@ -226,6 +226,25 @@ fn reply_from_before_an_idle_time_renews_no_lease() {
 }
 
 #[test]
+#[ignore = "a known issue: the monitor's clock, and so the lease, stops while the monitor is idle"]
+fn lease_from_before_an_idle_time_delays_no_confirmation() {
+    for has_earlier_reply in [false, true] {
+        let mut reader = Reader::new(&[false]);
+        if has_earlier_reply {
+            reader.send_reply(None, false);
+        }
+        // An agent serves the reads of these 100 s, and has waited for the holder during the last 8.
+        for _ in 0..100 {
+            reader.now += Duration::from_secs(1);
+            reader.replicas[0].0.handle_tick(reader.now);
+        }
+        reader.watch.add_credit(reader.now, SUSPICION_TIMEOUT);
+        assert!(!reader.run(13).reported.is_empty());
+        assert!(reader.run(4).is_lost, "{has_earlier_reply}");
+    }
+}
+
+#[test]
 fn evidence_from_before_a_pause_shows_no_loss() {
     let mut reader = Reader::new(&[false]);
     assert!(reader.run(30).is_lost);
