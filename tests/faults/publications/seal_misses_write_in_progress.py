@@ -3,7 +3,7 @@
 Trigger: a model fills a preallocated file on ext4 with one `pwrite`, and `cep publish` runs meanwhile. Linux sets the
 timestamps at the start of a write. This one blocks on the second half of its buffer, which maps a file of a blocked
 file system. The seal follows the end of that write. CONTROL=1 writes 1 MiB per call.
-Expected: the seal exits with 2.
+Expected: the seal exits with 2, or the sealed version has the content of the file.
 """
 
 import mmap
@@ -36,11 +36,15 @@ def write_file():
 flag_path.write_text("read")
 writer = threading.Thread(target=write_file)
 writer.start()
+# An uncached read of the publisher waits for the write, which must then end by itself.
+timer = threading.Timer(20, flag_path.write_text, [""])
+timer.start()
 try:
     wait_until(lambda: os.pread(descriptor, 1, 0) == b"x", "start of the write")
     run_logged(cluster, "publish", "ocean@v1", path, "--node", cluster.directory / "holder")
-    assert writer.is_alive(), "the write has ended before the publication"
 finally:
-    flag_path.unlink()
+    timer.cancel()
+    flag_path.write_text("")
 writer.join()
-exit_with_verdict(run_logged(cluster, "seal", "ocean@v1").returncode != 2, "the sealed hashes are not those of the file")
+is_sealed = run_logged(cluster, "seal", "ocean@v1").returncode != 2
+exit_with_verdict(is_sealed and cluster.run_json("scrub", "ocean@v1")[0] != 0, "the sealed hashes are not those of the file")
