@@ -18,7 +18,7 @@ The scripts ran 12 to 24 at a time on 10 cores, beside builds that shared the di
 |---|---|---|---|---|
 | `cache_memory_grows_per_thread.py` | 3 of 6; 126 to 179 MiB of 160 | Each thread's arena keeps up to 32 MiB at its end, which `malloc_trim` releases only for the main arena. Responses also waited for the disk beside their cached copy | Large blocks have mappings of their own, of which 8 are kept for reuse. The disk gets that copy | 99 to 113 MiB in 7 runs. The two changes were not measured apart, nor was their CPU time |
 | `concurrent_streams_exceed_hard_descriptor_limit.py` | 3 of 34 | **A node panicked.** A stopped receiver checked its holders against a new monitor, whose clock starts at zero. Any stage, agent or client could do that after a late event | It skips the check | `stopped_receiver_outlasts_its_next_check` |
-| `fork_during_dataset_read_hangs_child.py` | 1 of 5; 3 of 3 with a switch interval of 10 µs | The child inherited a global lock of xarray's `CachingFileManager` | `open_output` has a handle of its own | See the runs below |
+| `fork_during_dataset_read_hangs_child.py` | 1 of 5; 3 of 3 with a switch interval of 10 µs | The child inherited a global lock of xarray's `CachingFileManager` | `open_output` has a handle of its own | 0 of 8; the stress test was not repeated |
 | `status_rates_are_wrong.py`, the finish time | Up to 1.24 of 1.25 | The held bytes were up to 1 s old, and rounding adds 0.5 s, of as little as 6 s | The leader subtracts what has arrived since the report | At most 1.13 |
 | The same, the reason | 0 of 32 here; 10 to 30% at a higher load | The search for a saturated node ended at a relay that had completed the cell | A worker within 5 s of its relays is limited by the saturated node that has their missing cells | 24 wrong samples in the link model before, and under 5 after |
 | `two_candidates_outrun_slow_voter.py` | 1 of about 80, with 17 s | Two candidates got their pre-votes 1 ms apart, and the slow voter synced a vote for each | A voter grants only one candidate's pre-vote within 100 ms | 0 of 60, which is too few to show the gain |
@@ -27,7 +27,7 @@ The scripts ran 12 to 24 at a time on 10 cores, beside builds that shared the di
 
 | Test | Fault | Change |
 |---|---|---|
-| `seal_misses_write_in_progress.py` | The publisher raced a write of 768 MiB | The write blocks on its buffer. It fails with e2b03d5 |
+| `seal_misses_write_in_progress.py` | The publisher raced a write of 768 MiB | The write blocks on its buffer, and the script fails with e2b03d5. The first version of that hung in 1 of 6 runs, in which a read of the publisher waited for the write's lock. The write now continues after 20 s |
 | Four scripts that interrupt a publisher | Many cores hash 1 GiB in a small fraction of a second. Found by reading | One thread hashes |
 | All scripts that pin processes | They all chose the same last cores | Each starts at a random core |
 | `status_rates_are_wrong.py` | Syncs that waited for other programs changed the true rate. Its end was that of the next poll | A tmpfs, and the time of the last summary |
@@ -52,14 +52,16 @@ one holder sends no data for 15 to 45 s. It then gets 12 to 97 SYNs in 5 s, in p
 unresponsive after 13 s. Its own byte counter does not move either, so the leader cannot tell that from a hang. An untried fix: the holder reports that its kernel is retransmitting.
 A tmpfs for the outputs did not help: 5 of 24 runs were below 51%.
 
-Its three siblings with a long queue have a chaotic start too. The two with a pause had 54 to 63% in 41 runs, and the third at least 61%.
+Its siblings have a chaotic start too. The one with a pause of 120 s had 49 to 63% in 28 runs, and is `intermittent` for that one run.
+`long_scheduler_pause_ends_requests_behind_slow_link.py` keeps its other checks. The two without a pause had at least 60%.
 
 ## The smallest margins that remain
 
 | Test | Measured | Limit |
 |---|---|---|
-| `scheduler_pause_collapses_slow_holder_link.py` and the one with a long pause | Mean 58%, standard deviation 2.2 | 50% |
-| `two_candidates_outrun_slow_voter.py` | 12.9 to 13.4 s. One more sync takes 3.5 s | 15 s |
+| `scheduler_pause_collapses_slow_holder_link.py` | 51 to 62% in 35 runs, with a mean of 57% | 50% |
+| `concurrent_streams_exceed_hard_descriptor_limit.py` | 13 s. In a run of 69 s it did run out of descriptors, probably because each stream accepts up to 128 connections. Four runs on saturated cores timed out | 90 s |
+| `two_candidates_outrun_slow_voter.py` | 12.6 to 13.5 s. One more sync takes 3.5 s | 15 s |
 | `slow_disk_election_load.py` | 11 s, or 13 s in a fifth of 144 elections | 15 s |
 | `thread_limit_delays_report.py`, `workers_without_route_wait_for_each_other.py` | 25 s, and up to 28 s under overload | 30 s |
 | Scripts that limit a stall | 25.7 s | 30 s |

@@ -23,7 +23,7 @@ CACHED_BYTES, PART_BYTES = 16 * MIB, get_parameter("PART_BYTES", 100_000)
 LINK_BYTES_PER_S = 12_000_000 if IS_CONTROL else get_parameter("LINK_BYTES_PER_S", 12_000)
 QUEUE_BYTES = get_parameter("QUEUE_BYTES", 64 * MIB)
 STALL_LIMIT_S, REMOVAL_LIMIT_S = 120, 35
-MIN_PAYLOAD_SHARE = 0 if IS_CONTROL else 0.5
+MIN_PAYLOAD_SHARE = 0 if IS_CONTROL else get_parameter("MIN_PAYLOAD_SHARE", 0.5)
 
 
 def count_cached_bytes():
