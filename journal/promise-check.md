@@ -61,8 +61,14 @@ The unit test `lease_from_before_an_idle_time_delays_no_confirmation` differs fr
 | eac2bf7a with the first two fixes | 7,139; 10 | 6; 229; 2. Two more runs had the crash |
 | bb2e8493 | 10,082; 3 | 7; 225; 1 |
 | 021060e5 | 2,826; 14 | 3; 90; 0 |
+| 4bb05c80, with access rules: seeds 42,001, 101 and 102 | 2,791; 0 | 2; 76; 0 |
+| a907c14d: seeds 42,002, 103 and 104 | 3,092; 0 | 2; 63; 0 |
 
-The machine had up to 1,500 runnable threads on 32 cores. Only the last 5,942 faults of the chaos checker had Python clients.
+For the first four rows, the machine had up to 1,500 runnable threads on 32 cores, and only the last 5,942 faults of the chaos checker had Python clients.
+
+The last two rows repeat the check after the last fixes. Both commits have the same `cep` binary, and differ in one error of `open_output`. Their chaos runs had Python clients,
+and only the episodes `chains`, `mirror`, `repair` and `access`. The slowest report took 25.1 s. Neither met the `RetryError` above, which is not fixed. A first attempt
+with seed 42,001 ended without a verdict after a minute, because the machine had run out of process IDs. The check of every interface has no access rules.
 
 ## The promises
 
