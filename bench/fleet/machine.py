@@ -92,7 +92,7 @@ class Machine:
 
     def is_fault_target(self) -> bool:
         """Return whether this is the leader, or among 2% of the holders or 1% of the hosts."""
-        index = self.arguments.index
+        index: int = self.arguments.index
         if self.role != "scheduler":
             return index % (FAILED_HOLDER_INTERVAL if self.holder else FAILED_HOST_INTERVAL) == 25
         status = subprocess.check_output(self.build_command("reader", "status", "--json"))
