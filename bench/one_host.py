@@ -3,8 +3,9 @@
 
 The storage servers and the host have a network namespace each, joined by an unthrottled veth link.
 Every output file is compared with the source. Each run starts with empty caches on the host, and
-the systems alternate. The system `cep` has an agent, and `standalone` has none. The system `local`
-copies each range from the source file with `dd`, which shows the cost of the outputs.
+the systems alternate. The system `cep` has an agent, and `standalone` has none. `reference` is the
+executable in CEP_OLD_BINARY, without an agent. The system `local` copies each range from the source
+file with `dd`, which shows the cost of the outputs.
 """
 
 from __future__ import annotations
@@ -24,9 +25,13 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
-BINARY = Path(os.environ.get("CEP_BINARY", "target/release/cep")).resolve()
+BINARIES = {
+    "cep": Path(os.environ.get("CEP_BINARY", "target/release/cep")).resolve(),
+    "reference": Path(os.environ.get("CEP_OLD_BINARY", "target/release/cep")).resolve(),
+}
 STORAGE_ADDRESS, HOST_ADDRESS = "10.89.0.1", "10.89.0.2"
 ON_HOST = ["nsenter", "--net=/run/netns/host"]
 MIB = 1 << 20
@@ -97,8 +102,8 @@ def build_nginx_command(directory: Path, configuration: str) -> list[object]:
     return ["nginx", "-p", directory, "-c", "nginx.conf"]
 
 
-def build_cep_command(root: Path, role: str, *arguments: object) -> list[object]:
-    return [BINARY, "--config", root / "config" / f"{role}.toml", *arguments]
+def build_cep_command(root: Path, build: str, role: str, *arguments: object) -> list[object]:
+    return [BINARIES[build], "--config", root / build / "config" / f"{role}.toml", *arguments]
 
 
 def generate_tasks(case: str, arguments: argparse.Namespace, seed: int) -> list[Task]:
@@ -155,9 +160,8 @@ def build_read_command(
     if system == "local":
         options = ["bs=1M", "iflag=skip_bytes,count_bytes", f"skip={offset}", f"count={length}"]
         return ["dd", f"if={root}/source/a", *([] if output == "-" else [f"of={output}"]), *options]
-    return build_cep_command(
-        root, "reader", "get", "d@v1", "--range", f"{offset}:{length}", "--output", output
-    )
+    arguments = ("get", "d@v1", "--range", f"{offset}:{length}", "--output", output)
+    return build_cep_command(root, system if system in BINARIES else "cep", "reader", *arguments)
 
 
 def check_output(output: Path, task: Task, source: Path) -> None:
@@ -205,7 +209,7 @@ def measure_run(system: str, tasks: list[Task], root: Path, case: str) -> dict[s
     if system == "nginx":
         daemon = build_nginx_command(directory / "nginx", NGINX_CACHE)
     elif system == "cep":
-        daemon = build_cep_command(root, "reader", "agent")
+        daemon = build_cep_command(root, "cep", "reader", "agent")
     memory_samples = [0]
     cpu_before_s, bytes_before = read_child_cpu_s(), read_link_bytes()
     with start_process(*ON_HOST, *daemon), sample_memory(memory_samples):
@@ -241,34 +245,41 @@ def start_storage(root: Path, file_mib: int) -> None:
         file.writelines(os.urandom(MIB) for _ in range(file_mib))
     run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=origin",
                 "-keyout", root / "tls.key", "-out", root / "tls.pem")  # fmt: skip
-    run_command(BINARY, "init", root / "config", "--scheduler", f"a={STORAGE_ADDRESS}:7000")
+    command = build_nginx_command(root / "origin", NGINX_ORIGIN)
+    subprocess.Popen([str(x) for x in command], stderr=subprocess.DEVNULL)
+
+
+def start_cluster(root: Path, build: str, port: int) -> None:
+    """Start a scheduler and two nodes of `build`, and publish the source on both."""
+    directory, build_command = root / build, partial(build_cep_command, root, build)
+    directory.mkdir()
+    address = f"a={STORAGE_ADDRESS}:{port}"
+    run_command(BINARIES[build], "init", directory / "config", "--scheduler", address)
+    nodes = [directory / f"node-{index}" for index in range(2)]
     for command in (
-        build_nginx_command(root / "origin", NGINX_ORIGIN),
-        build_cep_command(
-            root, "scheduler", "scheduler", "--name", "a", "--data", root / "scheduler"
-        ),
-        *(build_cep_command(root, "node", "node", "--data", root / f"node-{i}") for i in range(2)),
+        build_command("scheduler", "scheduler", "--name", "a", "--data", directory / "scheduler"),
+        *(build_command("node", "node", "--data", node) for node in nodes),
     ):
         subprocess.Popen([str(x) for x in command], stderr=subprocess.DEVNULL)
     time.sleep(4)
-    for index in range(2):
-        arguments = ("publish", "d@v1", root / "source", "--node", root / f"node-{index}")
-        run_command(*build_cep_command(root, "publisher", *arguments))
-    run_command(*build_cep_command(root, "publisher", "seal", "d@v1"))
+    for node in nodes:
+        run_command(*build_command("publisher", "publish", "d@v1", root / "source", "--node", node))
+    run_command(*build_command("publisher", "seal", "d@v1"))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     cases = ["together", "staggered", "disjoint", "single", *STREAM_CASES]
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases[:3])
-    parser.add_argument(
-        "--systems", nargs="+", default=["cep", "nginx", "local"], help="also: standalone"
-    )
+    systems = ["cep", "nginx", "local", "standalone", "reference"]
+    parser.add_argument("--systems", nargs="+", choices=systems, default=systems[:3])
     parser.add_argument("--tasks", type=int, default=128)
     parser.add_argument("--file-mib", type=int, default=4096)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
+    if "reference" in arguments.systems and "CEP_OLD_BINARY" not in os.environ:
+        parser.error("the system `reference` needs the variable CEP_OLD_BINARY")
     if os.getpid() != 1:  # In these namespaces, the exit ends all processes and mounts.
         options = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
         os.execvp("unshare", ["unshare", *options, sys.executable, "-Bu", *sys.argv])
@@ -276,13 +287,20 @@ def main() -> None:
     run_command("mount", "-t", "tmpfs", "-o", "size=90%", "tmpfs", "/dev/shm")
     root = Path(tempfile.mkdtemp(dir="/dev/shm"))
     start_storage(root, arguments.file_mib)
+    start_cluster(root, "cep", 7000)
+    if "reference" in arguments.systems:
+        start_cluster(root, "reference", 7001)
+    for system in arguments.systems:  # A warm-up.
+        measure_run(
+            system, generate_tasks(arguments.cases[0], arguments, 0), root, arguments.cases[0]
+        )
     for case in arguments.cases:
         runs: dict[str, list[dict[str, float]]] = {system: [] for system in arguments.systems}
-        for repeat in range(arguments.repeats + 1):  # The first run of each system is a warm-up.
+        for repeat in range(arguments.repeats):
             for system, results in runs.items():
                 tasks = generate_tasks(case, arguments, arguments.seed + repeat)
                 results.append(measure_run(system, tasks, root, case))
-        for system, (_, *results) in runs.items():
+        for system, results in runs.items():
             columns = {
                 key: sorted(round(result[key], 2) for result in results) for key in results[0]
             }

@@ -1,6 +1,6 @@
 # 6,400 processes on one machine
 
-The problem: show the schedule and the failover at 400 holders and 6,000 workers with real processes, on 32 cores. The figures of the completed runs are in [docs/performance.md](../docs/performance.md). Unless a section says otherwise, all runs have seed 41 and were made once.
+The problem: show the schedule and the failover at 400 holders and 6,000 workers with real processes, on 32 cores. The figures of the completed runs are in [earlier measurements](earlier-measurements.md). Unless a section says otherwise, all runs have seed 41 and were made once.
 
 ## Choosing the slowdown
 

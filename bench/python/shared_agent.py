@@ -4,6 +4,7 @@ import argparse
 import json
 import multiprocessing
 import os
+import statistics
 import tempfile
 import time
 from collections.abc import Callable
@@ -36,6 +37,17 @@ def count_sent_bytes() -> int:
     return sum(node["load"]["sent_bytes"] for node in nodes)
 
 
+def time_repeated_read(url: str, content: bytes) -> float:
+    """Return the median seconds of a read of 4 KiB that this host has read before."""
+    filesystem, durations = cep.CepFileSystem(), []
+    for offset in [*range(0, 500 << 14, 1 << 14)] * 3:
+        start = time.perf_counter()
+        block = filesystem.cat_file(url, offset, offset + 4096)
+        durations.append(time.perf_counter() - start)
+        assert block == content[offset : offset + 4096]
+    return statistics.median(durations[500:])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--readers", type=int, default=64, help="half as many are staggered")
@@ -65,6 +77,11 @@ def main() -> None:
             print(
                 f"{reader_count} readers of {path.name}, {interval_s} s apart: {copies:.3f} copies"
             )
+        for mode in ("start", "off") * 3:
+            os.environ["CEP_AGENT"] = mode
+            with ProcessPoolExecutor(1, context) as pool:
+                seconds = pool.submit(time_repeated_read, url, path.read_bytes()).result()
+            print(f"repeated read of 4 KiB, CEP_AGENT={mode}: {seconds * 1e6:.0f} us")
 
 
 if __name__ == "__main__":
