@@ -16,8 +16,8 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [A family of workloads, and the floor](workload-family.md)
 - [Shared hosts in the testbed](shared-hosts.md)
 - [What the fixes of `bugs/` cost together](cost-of-fixes.md)
-- [Measurements of later commits, until 48169c77](earlier-measurements.md)
 - [Measurements until commit 76973b8](measurements-until-76973b8.md)
+- [Measurements of earlier commits](earlier-measurements.md)
 
 ## Planning
 

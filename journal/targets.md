@@ -87,7 +87,7 @@ The new build ran first in each turn. Runs of those commits that are not *idle* 
 | The work per seal is constant | 6.6, 6.8 and 7.0 ms for seals up to 500, 1,000 and 1,500 | Met | 40db2d46; 1, idle |
 | Trace the growth of memory | Two leaks are fixed; a node still gains 1 to 2 kB per replaced version | **Missed** for that rest | By e85dfa53; 1 |
 | Searches on several cores | | Not tried: the planner's state is not `Sync` | |
-| The family over the class bound: median 1.08, p90 1.15, maximum 1.5 | 1.12, 1.31, 1.58 | **Missed:** the bound has no protocol and knows the future; some racks' rates are misjudged ([tails](schedule-tails.md)) | 7d1ba632; model, 100 seeds |
+| The family over the class bound: median 1.08, p90 1.15, maximum 1.5 | 1.12, 1.31, 1.58; later 1.10, 1.36, 1.90 on 40 new seeds ([critical requests](critical-requests.md)) | **Missed:** the bound has no protocol and knows the future; some racks' rates are misjudged ([tails](schedule-tails.md)) | 7d1ba632; model, 100 seeds |
 | Confirm a sample on real processes | 1.21, 1.17, 1.03, where the model has 1.20, 1.09, 1.02 | Done | 7d1ba632; 3 seeds |
 | A family of short irregular runs, and its causes | Mostly duplicate first copies; median 1.58 to 1.21 with [stages on workers](union-stages.md) | Done | 501c5b34; model, 30 seeds |
 | `mixed` with 6,000 workers: 1.15 times the floor | 1.32 | **Missed:** under 1% of the workers lag from the start, which is not traced | 7d1ba632; model, 1 seed |
