@@ -23,5 +23,5 @@ extern crate self as cep_store;
 mod fixture;
 
 pub use filesystem::{MountTable, MountWatcher};
-pub use io_error::IoError;
+pub use io_error::{IoError, IoErrorClass, is_transient_error};
 pub use source::{BlockSource, BlockStore, ReceivedBlock, WrittenBlocks};

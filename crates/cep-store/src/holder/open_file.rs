@@ -15,6 +15,8 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 
+use crate::IoErrorClass;
+
 /// The number of `cachestat` on all architectures but Alpha and MIPS. It exists since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
 
@@ -68,7 +70,7 @@ pub(super) fn restart_call_clock() {
 
 /// Returns whether `error` comes from the medium. Each repetition of its read may take many seconds.
 pub(super) fn is_disk_error(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+    IoErrorClass::classify_error(error) == IoErrorClass::Unreadable
 }
 
 /// A source of positioned reads.
