@@ -8,6 +8,7 @@ pub mod heartbeats;
 pub mod leader;
 pub mod monitor;
 pub mod nodes;
+pub mod operations;
 pub mod recovery;
 pub mod repair;
 pub mod replication;

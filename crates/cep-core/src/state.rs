@@ -4,6 +4,7 @@ mod format_1;
 mod format_2;
 mod format_3;
 mod format_4;
+mod format_5;
 
 use cep_layout::PeerId;
 use cep_messages::access::GrantRevision;
@@ -16,11 +17,13 @@ use serde::{Deserialize, Serialize};
 use crate::access::{AccessState, describe_change};
 use crate::catalog::Catalog;
 use crate::nodes::NodeTable;
+use crate::operations::OperationTable;
 use crate::requests::RequestTable;
 pub use format_1::ClusterStateV1;
 pub use format_2::ClusterStateV2;
 pub use format_3::ClusterStateV3;
 pub use format_4::ClusterStateV4;
+pub use format_5::ClusterStateV5;
 
 /// Everything that survives a scheduler failure. Its serialization is the Raft snapshot.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -30,6 +33,7 @@ pub struct ClusterState {
     pub requests: RequestTable,
     pub revoked_credentials: Revocations,
     pub access: AccessState,
+    pub operations: OperationTable,
 }
 
 impl ClusterState {
@@ -83,7 +87,7 @@ impl ClusterState {
                     )));
                 }
                 self.revoked_credentials.insert(&name, time);
-                Ok(Applied::Done)
+                Ok(Applied::Revoked(time))
             }
             Command::Authored {
                 author,
@@ -102,6 +106,21 @@ impl ClusterState {
                 Ok(applied)
             }
             Command::ConfirmGrants(_) => Ok(Applied::Done),
+            Command::Once {
+                operation,
+                time,
+                is_final,
+                command,
+            } => {
+                if self.operations.contains(operation) {
+                    return Err(CallError::describe_duplicate());
+                }
+                let applied = self.apply(log_index, *command)?;
+                if is_final {
+                    self.operations.insert(operation, time, &applied);
+                }
+                Ok(applied)
+            }
         }
     }
 

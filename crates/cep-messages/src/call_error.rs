@@ -27,3 +27,10 @@ pub enum CallError {
     #[error("{0}")]
     VersionRemoved(String),
 }
+
+impl CallError {
+    /// Returns the refusal of an attempt whose call another attempt has completed.
+    pub fn describe_duplicate() -> Self {
+        Self::Retry("another attempt of this call has taken effect".to_owned())
+    }
+}

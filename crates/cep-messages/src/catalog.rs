@@ -71,11 +71,10 @@ pub enum CatalogCall {
         seal: SealId,
         options: SealOptions,
     },
-    /// Removes a version, open or sealed: [`CatalogReply::Removed`]. A repetition has the same
-    /// `nonce`. A version with pinned copies requires `deletes_pinned_copies`.
+    /// Removes a version, open or sealed: [`CatalogReply::Removed`]. A version with pinned copies
+    /// requires `deletes_pinned_copies`.
     Remove {
         name: VersionName,
-        nonce: u64,
         deletes_pinned_copies: bool,
     },
     /// Waits for a task of `node` that is not in `running`, but not for long, and not if the catalog
@@ -169,7 +168,7 @@ pub enum CatalogReply {
     },
     /// One entry for each version of the call.
     NodeVersions(Vec<NodeVersion>),
-    /// The pinned copies that the removal deletes. A repetition has none.
+    /// The pinned copies that the removal deletes.
     Removed(PinnedTotals),
     Draining(DrainId),
     /// `None` if the node has nothing of the version.
@@ -368,7 +367,7 @@ pub struct Removal {
     pub deletes_pinned_copies: bool,
 }
 
-/// A change to the catalog in the replicated log. A repeated command does no harm.
+/// A change to the catalog in the replicated log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogCommand {
     /// Creates an open version, unless one has this name: [`CatalogReply::Opened`], or
@@ -399,13 +398,14 @@ pub enum CatalogCommand {
         revision: u64,
         digest: Hash,
     },
-    /// Adds `node` to the holders of some segments of a sealed version.
+    /// Adds `node` to the holders of some segments of a sealed version: [`CatalogReply::Replicated`].
     AddReplica {
         version: VersionId,
         node: NodeId,
         segments: RangeSet,
     },
-    /// Removes a version without pinned copies: [`CatalogReply::Removed`].
+    /// Removes a version without pinned copies: [`CatalogReply::Removed`]. In logs up to format 5, a
+    /// repetition has the same `nonce`.
     Remove {
         name: VersionName,
         nonce: u64,

@@ -4,7 +4,7 @@ use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 /// The version of the wire protocol. Both ends of a connection must use the same value.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;
 
 /// The bytes are not the encoding of one value of the expected type.
 #[derive(Debug, thiserror::Error)]

@@ -11,6 +11,7 @@ pub mod epoch;
 pub mod holdings_table;
 pub mod liveness;
 pub mod log;
+pub mod operation;
 pub mod part_list;
 pub mod publication;
 pub mod published_files;

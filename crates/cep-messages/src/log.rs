@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::{AccessChange, GrantRevision};
 use crate::call_error::CallError;
 use crate::catalog::{CatalogCommand, CatalogReply};
+use crate::operation::OperationId;
 use crate::repair::SettingsChange;
 use crate::revocation::UnixMilliseconds;
 use crate::session::{HolderRegistration, InstanceId, Outcome, WorkerRegistration};
@@ -60,6 +61,23 @@ pub enum Command {
     },
     /// Changes nothing. Its presence in a log proves that the earlier entry with this revision is committed.
     ConfirmGrants(GrantRevision),
+    /// Applies `command`, unless `operation` has a result. The success of one that `is_final` is that result.
+    Once {
+        operation: OperationId,
+        time: UnixMilliseconds,
+        is_final: bool,
+        command: Box<Command>,
+    },
+}
+
+impl Command {
+    /// Returns the command within a [`Self::Once`], and any other as it is.
+    pub fn get_inner(&self) -> &Self {
+        match self {
+            Self::Once { command, .. } => command,
+            command => command,
+        }
+    }
 }
 
 /// The credential that has asked for a [`Change`].
@@ -185,6 +203,8 @@ pub enum Applied {
     Done,
     Registered(PeerId),
     Catalog(Box<CatalogReply>),
+    /// The time of issue up to which the credentials are revoked.
+    Revoked(UnixMilliseconds),
 }
 
 /// The result of applying a [`Command`]. A failed command changes nothing.

@@ -22,6 +22,7 @@ use crate::dispatch::{StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::epoch::Epoch;
 use crate::holdings_table::HoldingsTable;
 use crate::liveness::{ListChunk, LivenessQuery, LivenessReply, NodeHeartbeat};
+use crate::operation::Attempt;
 use crate::revocation::Revocations;
 use crate::share::{JobName, Share};
 
@@ -117,7 +118,8 @@ pub struct Leadership {
     pub addresses: BTreeMap<String, String>,
 }
 
-/// A request that has a reply. Every call is idempotent, so a client may repeat it.
+/// A request that has a reply. A client may repeat it: a registration or an outcome is idempotent, and
+/// all attempts of another call have one [`Attempt::operation`]. A call that is sent only once needs none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     /// Commits a new incarnation and attaches its session to this connection.
@@ -143,14 +145,41 @@ pub enum Call {
         /// The cause of [`Outcome::Failed`], for the operator. It is not replicated.
         error: Option<String>,
     },
-    Catalog(CatalogCall),
-    Admin(AdminCall),
+    Catalog(CatalogCall, Option<Attempt>),
+    Admin(AdminCall, Option<Attempt>),
+}
+
+impl From<CatalogCall> for Call {
+    fn from(call: CatalogCall) -> Self {
+        Self::Catalog(call, None)
+    }
+}
+
+impl From<AdminCall> for Call {
+    fn from(call: AdminCall) -> Self {
+        Self::Admin(call, None)
+    }
 }
 
 impl Call {
+    pub fn get_attempt(&self) -> Option<Attempt> {
+        match self {
+            Self::Catalog(_, attempt) | Self::Admin(_, attempt) => *attempt,
+            Self::Register { .. } | Self::Reattach { .. } | Self::Finish { .. } => None,
+        }
+    }
+
+    pub fn with_attempt(self, attempt: Attempt) -> Self {
+        match self {
+            Self::Catalog(call, _) => Self::Catalog(call, Some(attempt)),
+            Self::Admin(call, _) => Self::Admin(call, Some(attempt)),
+            Self::Register { .. } | Self::Reattach { .. } | Self::Finish { .. } => self,
+        }
+    }
+
     /// Returns whether the call must stop when its caller does. A seal is slow and irreversible.
     pub fn is_cancellable(&self) -> bool {
-        matches!(self, Self::Catalog(CatalogCall::Seal { .. }))
+        matches!(self, Self::Catalog(CatalogCall::Seal { .. }, _))
     }
 
     /// Returns the call's share of [`MAX_CALL_WEIGHT`]. Calls with large replies have more.
@@ -159,8 +188,8 @@ impl Call {
             Self::Register { .. }
             | Self::Reattach { .. }
             | Self::Finish { .. }
-            | Self::Admin(AdminCall::SetOrigin(..) | AdminCall::ReportCopyRun(..)) => 1,
-            Self::Catalog(_) | Self::Admin(_) => 16,
+            | Self::Admin(AdminCall::SetOrigin(..) | AdminCall::ReportCopyRun(..), _) => 1,
+            Self::Catalog(..) | Self::Admin(..) => 16,
         }
     }
 

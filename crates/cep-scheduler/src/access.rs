@@ -4,12 +4,10 @@ use cep_core::state::ClusterState;
 use cep_layout::{VersionId, VersionName};
 use cep_messages::admin::{AdminCall, Overview};
 use cep_messages::catalog::CatalogCall;
-use cep_messages::log::{Author, Change, Command, CommandResult};
+use cep_messages::log::Author;
 use cep_messages::replication::ReplicationCall;
 use cep_messages::session::{Call, CallError, Registration};
-use cep_transport::{Identity, Role, get_unix_milliseconds};
-
-use crate::raft::RaftHandle;
+use cep_transport::{Identity, Role};
 
 /// Replaces a file name in the status.
 const HIDDEN_FILE_NAME: &str = "(restricted)";
@@ -35,8 +33,10 @@ impl Right {
                     Registration::Holder(_) => None,
                 }
             }
-            Call::Catalog(call) => Self::from_catalog_call(call),
-            Call::Admin(AdminCall::ListLostCells { version, .. }) => Some(Self::ReadId(*version)),
+            Call::Catalog(call, _) => Self::from_catalog_call(call),
+            Call::Admin(AdminCall::ListLostCells { version, .. }, _) => {
+                Some(Self::ReadId(*version))
+            }
             Call::Admin(
                 AdminCall::GetStatus
                 | AdminCall::ListRequests { .. }
@@ -49,6 +49,7 @@ impl Right {
                 | AdminCall::ReportCopyRun(..)
                 | AdminCall::ListChanges { .. }
                 | AdminCall::RecordCredential { .. },
+                _,
             )
             | Call::Finish { .. } => None,
         }
@@ -117,22 +118,6 @@ pub(crate) fn get_author(identity: &Identity) -> Author {
         name: identity.name.clone(),
         is_scheduler: identity.role == Role::Scheduler,
     }
-}
-
-/// Commits `change` with the current wall clock time and epoch.
-pub(crate) async fn propose_change(
-    raft: &RaftHandle,
-    author: Author,
-    change: Change,
-) -> CommandResult {
-    let time = get_unix_milliseconds();
-    (raft.propose(Command::Authored {
-        author,
-        time,
-        epoch_number: raft.get_leadership().epoch.number,
-        change,
-    }))
-    .await
 }
 
 /// Removes the file names of the versions that are not `is_readable`.

@@ -5,6 +5,7 @@ mod catalog;
 mod error;
 pub mod http;
 mod listener;
+mod proposer;
 pub mod raft;
 mod repair;
 mod sessions;

@@ -181,7 +181,6 @@ pub async fn remove_version(
 ) -> Result<PinnedTotals, Error> {
     let call = CatalogCall::Remove {
         name: name.clone(),
-        nonce: rand::random(),
         deletes_pinned_copies,
     };
     Ok(call_catalog!(client, call => Removed))

@@ -258,6 +258,7 @@ impl Catalog {
             } => {
                 self.check_not_draining(node)?;
                 self.add_holder(version, node, &segments)?;
+                return Ok(CatalogReply::Replicated);
             }
             CatalogCommand::Remove { name, nonce } => {
                 return self

@@ -75,7 +75,7 @@ impl CatalogService {
                 _ if is_adopted => return Ok(None),
                 None => return Ok(Some(guard)),
                 Some(seal) if self.is_seal_abandoned(seal) => {
-                    self.propose(CatalogCommand::EndSeal(seal)).await?;
+                    self.propose_step(CatalogCommand::EndSeal(seal)).await?;
                 }
                 Some(_) => {
                     drop(guard);

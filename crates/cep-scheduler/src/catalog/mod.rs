@@ -18,7 +18,7 @@ use cep_layout::NodeId;
 use cep_messages::catalog::{
     CatalogCall, CatalogCommand, CatalogReply, MAX_NODE_ADDRESS_COUNT, Reachability,
 };
-use cep_messages::log::{Applied, Author, Change, Command};
+use cep_messages::log::{Applied, Change, Command};
 use cep_messages::publication::{Task, TaskId, TaskOutput};
 use cep_messages::replication::ReplicationCall;
 use cep_messages::session::{CallError, NodeAddresses};
@@ -26,20 +26,17 @@ use cep_transport::{Identity, Role, ping_node};
 use tokio::sync::{Semaphore, watch};
 
 use self::version_locks::VersionLocks;
-use crate::access::{get_author, propose_change};
+use crate::proposer::Proposer;
 use crate::raft::RaftHandle;
 pub(crate) use seal::run_blocking;
 use tasks::{NODE_TIMEOUT, TaskQueues};
-
-/// The author of the changes that no call has asked for. It is no valid name of a credential.
-const LEADER_AUTHOR: &str = "(leader)";
 
 /// The catalog service of one replica.
 #[derive(Clone)]
 pub struct CatalogService {
     raft: RaftHandle,
-    /// The author of the commands that this handle proposes.
-    author: Author,
+    /// Commits the commands of the call that this handle executes.
+    proposer: Proposer,
     tasks: Arc<TaskQueues>,
     version_locks: Arc<VersionLocks>,
     next_sequence: Arc<AtomicU64>,
@@ -60,11 +57,8 @@ impl CatalogService {
     pub fn new(raft: RaftHandle) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
+            proposer: Proposer::for_leader(raft.clone()),
             raft,
-            author: Author {
-                name: LEADER_AUTHOR.to_owned(),
-                is_scheduler: true,
-            },
             listing_permits: Arc::new(Semaphore::new(core_count.div_ceil(4))),
             tasks: Arc::default(),
             version_locks: Arc::default(),
@@ -76,17 +70,42 @@ impl CatalogService {
     }
 
     /// Answers `call`, which may take as long as the nodes need for a seal.
-    pub async fn handle_call(
+    pub(crate) async fn handle_call(
         &self,
         identity: &Identity,
+        proposer: &Proposer,
         call: CatalogCall,
     ) -> Result<CatalogReply, CallError> {
         check_role(identity, &call)?;
         let service = Self {
-            author: get_author(identity),
+            proposer: proposer.clone(),
             ..self.clone()
         };
         service.execute_call(identity, call).await
+    }
+
+    /// Answers a repetition of `call`, whose final command has had `result`. It does what the first attempt
+    /// may have left undone.
+    pub(crate) async fn resume_call(
+        &self,
+        call: CatalogCall,
+        result: Applied,
+    ) -> Result<CatalogReply, CallError> {
+        let Applied::Catalog(reply) = result else {
+            let message = "another call has had the same operation ID";
+            return Err(CallError::Invalid(message.to_owned()));
+        };
+        match (call, &*reply) {
+            (CatalogCall::RemovePaths { .. }, _) => return publication::check_path_removal(&reply),
+            (CatalogCall::Seal { .. }, CatalogReply::Sealed(info)) => {
+                (self.raft.run_while_serving(self.wait_until_served(info))).await?;
+            }
+            (CatalogCall::Replication(ReplicationCall::ChangeSettings { access, .. }), _) => {
+                self.confirm_access_change(&access).await?;
+            }
+            _ => {}
+        }
+        Ok(*reply)
     }
 
     async fn execute_call(
@@ -174,9 +193,9 @@ impl CatalogService {
                 .map(CatalogReply::Sealed),
             CatalogCall::Remove {
                 name,
-                nonce,
                 deletes_pinned_copies,
             } => {
+                let nonce = rand::random();
                 let command = if deletes_pinned_copies {
                     CatalogCommand::RemoveWithPinnedCopies { name, nonce }
                 } else {
@@ -247,22 +266,25 @@ impl CatalogService {
         })
     }
 
+    /// Commits `command` as the final one of the call.
     pub(crate) async fn propose(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
-        match command {
+        self.propose_change(Change::Catalog(command)).await
+    }
+
+    /// Commits a `command` that precedes the final one. A repetition of the call may commit it again.
+    async fn propose_step(&self, command: CatalogCommand) -> Result<CatalogReply, CallError> {
+        let result = match command {
             // Replicas decode each authored command twice, and this one is large and changes nothing visible.
-            CatalogCommand::AddManifestChunk { .. } => self
-                .raft
-                .propose(Command::Catalog(command))
-                .await
-                .map(extract_reply),
-            command => self.propose_change(Change::Catalog(command)).await,
-        }
+            CatalogCommand::AddManifestChunk { .. } => {
+                self.raft.propose(Command::Catalog(command)).await
+            }
+            command => self.proposer.propose_step(Change::Catalog(command)).await,
+        };
+        result.map(extract_reply)
     }
 
     async fn propose_change(&self, change: Change) -> Result<CatalogReply, CallError> {
-        propose_change(&self.raft, self.author.clone(), change)
-            .await
-            .map(extract_reply)
+        (self.proposer.propose_change(change).await).map(extract_reply)
     }
 
     /// Returns an ID that exceeds all earlier ones of every leader.

@@ -67,7 +67,7 @@ impl CatalogService {
             .read(|state| state.catalog.check_not_reserved(&request.name))?;
         let (name, nonce) = (request.name.clone(), rand::random());
         let publication = Some(request.publication);
-        self.propose(match request.parent.clone() {
+        self.propose_step(match request.parent.clone() {
             None => CatalogCommand::OpenWithNonce { name, nonce },
             Some(parent) => CatalogCommand::OpenChild {
                 name,
@@ -93,12 +93,7 @@ impl CatalogService {
             parent,
             publication: None,
         };
-        match self.propose(command).await? {
-            CatalogReply::Sealed(VersionInfo { name, .. }) => Err(CallError::Invalid(format!(
-                "version {name} is sealed, and its files cannot change; remove the paths in a new version"
-            ))),
-            _ => Ok(CatalogReply::Done),
-        }
+        check_path_removal(&self.propose(command).await?)
     }
 
     pub(super) async fn poll_tasks(
@@ -201,14 +196,17 @@ impl CatalogService {
             Err(error) => Err(error),
         };
         let layers = result.map_err(|error| self.convert_task_error(node, error))?;
-        for (layer, segments) in layers {
-            let version = layer.id;
-            self.propose(CatalogCommand::AddReplica {
-                version,
+        let layer_count = layers.len();
+        for (index, (layer, segments)) in layers.into_iter().enumerate() {
+            let command = CatalogCommand::AddReplica {
+                version: layer.id,
                 node,
                 segments,
-            })
-            .await?;
+            };
+            match index + 1 == layer_count {
+                true => self.propose(command).await?,
+                false => self.propose_step(command).await?,
+            };
             self.wait_until_bound(node, &layer)
                 .await
                 .map_err(CallError::Failed)?;
@@ -221,5 +219,15 @@ impl CatalogService {
             TaskError::Failed(cause) => cause,
             TaskError::Unreachable => CallError::Failed(self.describe_task_error(node, &error)),
         }
+    }
+}
+
+/// Converts the `reply` of the command that removes paths to that of its call.
+pub(super) fn check_path_removal(reply: &CatalogReply) -> Result<CatalogReply, CallError> {
+    match reply {
+        CatalogReply::Sealed(VersionInfo { name, .. }) => Err(CallError::Invalid(format!(
+            "version {name} is sealed, and its files cannot change; remove the paths in a new version"
+        ))),
+        _ => Ok(CatalogReply::Done),
     }
 }

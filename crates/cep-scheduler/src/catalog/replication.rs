@@ -2,6 +2,7 @@
 
 use cep_core::catalog::Catalog;
 use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo};
+use cep_messages::access::AccessChange;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::log::{Change, Command};
 use cep_messages::publication::{Task, TaskOutput};
@@ -91,18 +92,13 @@ impl CatalogService {
                 (lists.flatten().flatten().chain(&access.owner))
                     .try_for_each(|name| validate_name(name))
                     .map_err(|error| CallError::Invalid(error.to_string()))?;
-                let changes_access = access != Default::default();
                 let change = Change::Dataset {
                     dataset,
                     settings,
-                    access,
+                    access: access.clone(),
                 };
                 let reply = self.propose_change(change).await?;
-                if changes_access {
-                    // With this entry, a majority announces the grants without a leader, also after a restart.
-                    let revision = self.raft.read(|state| state.access.get_grant_revision());
-                    self.raft.propose(Command::ConfirmGrants(revision)).await?;
-                }
+                self.confirm_access_change(&access).await?;
                 Ok(reply)
             }
             ReplicationCall::ListSettings { dataset } => {
@@ -136,6 +132,18 @@ impl CatalogService {
                 Ok(CatalogReply::Ranges(summary.await))
             }
         }
+    }
+
+    /// Lets a majority announce the grants that `access` has changed without a leader, also after a restart.
+    pub(super) async fn confirm_access_change(
+        &self,
+        access: &AccessChange,
+    ) -> Result<(), CallError> {
+        if *access != AccessChange::default() {
+            let revision = self.raft.read(|state| state.access.get_grant_revision());
+            self.raft.propose(Command::ConfirmGrants(revision)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the report of the task, once `node` has announced what the task has changed.

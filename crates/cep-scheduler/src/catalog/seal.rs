@@ -9,7 +9,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use cep_core::catalog::{
-    Assembly, Inventory, OpenChild, OpenVersion, SealError, SealedContent, SharedChain,
+    Assembly, Catalog, Inventory, OpenChild, OpenVersion, SealError, SealedContent, SharedChain,
 };
 use cep_layout::{
     Extent, Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, PartOrder, VersionId, VersionInfo,
@@ -38,10 +38,19 @@ impl CatalogService {
         options: SealOptions,
     ) -> Result<VersionInfo, CallError> {
         let info = self.commit_seal(name, seal, options).await?;
-        if options.is_dry_run {
-            return Ok(info);
+        if !options.is_dry_run {
+            self.wait_until_served(&info).await?;
         }
-        let layer = self.get_sealed(info.get_catalog_id()).await?;
+        Ok(info)
+    }
+
+    /// Waits until the running holders serve the sealed version `info`, unless it has been removed since.
+    pub(super) async fn wait_until_served(&self, info: &VersionInfo) -> Result<(), CallError> {
+        let find_layer = |catalog: &Catalog| catalog.get_sealed(info.get_catalog_id()).cloned();
+        let Some(layer) = self.raft.read(|state| find_layer(&state.catalog)) else {
+            return Ok(());
+        };
+        let name = &info.name;
         let holders = layer.placement.list_holders();
         let results = join_all(
             holders
@@ -49,7 +58,7 @@ impl CatalogService {
                 .map(|node| self.wait_until_bound(node, &layer.info)),
         );
         match SealError::collect_results(results.await) {
-            Ok(_) => Ok(info),
+            Ok(_) => Ok(()),
             Err(error) => Err(CallError::Failed(format!(
                 "version {name} is sealed, but not every holder serves it: {error}. A node keeps \
                  trying; remove the cause, and run the command again to confirm"
@@ -83,7 +92,7 @@ impl CatalogService {
         open.check_numbered_parts(&parts)
             .map_err(|error| describe_failure(name, error))?;
 
-        self.propose(CatalogCommand::StartSeal { version, seal })
+        self.propose_step(CatalogCommand::StartSeal { version, seal })
             .await?;
         let result = self.seal_publications(version, options).await;
         let needs_end = match &result {
@@ -91,7 +100,7 @@ impl CatalogService {
             Err(error) => !matches!(error, CallError::Retry(_)),
         };
         if needs_end {
-            self.propose(CatalogCommand::EndSeal(seal)).await?;
+            self.propose_step(CatalogCommand::EndSeal(seal)).await?;
         }
         result
     }
@@ -201,7 +210,7 @@ impl CatalogService {
         let attempt = self.create_task_id();
         let proposals = stream_encoding(content.clone()).zip(stream::iter(0..));
         let proposals = proposals.map(|(bytes, index)| {
-            self.propose(CatalogCommand::AddManifestChunk {
+            self.propose_step(CatalogCommand::AddManifestChunk {
                 version,
                 attempt,
                 index,

@@ -7,6 +7,7 @@
 use std::sync::LazyLock;
 
 use cep_messages::log::{Author, Change};
+use cep_messages::operation::OperationId;
 use cep_messages::{log::Command, revocation::Revocations};
 use cep_transport::Endpoint;
 use openraft::EntryPayload;
@@ -17,7 +18,7 @@ use super::{
 };
 
 /// The first bytes of the encoded commands that can revoke. They save decoding most others.
-static REVOCATION_TAGS: LazyLock<[u8; 2]> = LazyLock::new(|| {
+static REVOCATION_TAGS: LazyLock<[u8; 3]> = LazyLock::new(|| {
     let (name, time) = (String::new(), 0);
     let authored = Command::Authored {
         author: Author {
@@ -28,7 +29,14 @@ static REVOCATION_TAGS: LazyLock<[u8; 2]> = LazyLock::new(|| {
         epoch_number: 0,
         change: Change::ForgetNode(Default::default()),
     };
-    [authored, Command::RevokeCredentials { name, time }].map(|it| cep_messages::encode(&it)[0])
+    let once = Command::Once {
+        operation: OperationId([0; 16]),
+        time,
+        is_final: true,
+        command: Box::new(authored.clone()),
+    };
+    [authored, once, Command::RevokeCredentials { name, time }]
+        .map(|it| cep_messages::encode(&it)[0])
 });
 
 /// Adds the revocations in the snapshot and in the whole log of `storage` to `endpoint`.
@@ -46,20 +54,16 @@ pub(super) fn enforce_revocation(endpoint: &Endpoint, entry: &Entry) {
         && bytes
             .first()
             .is_some_and(|tag| REVOCATION_TAGS.contains(tag))
-        && let Ok(
-            Command::RevokeCredentials { name, time }
-            | Command::Authored {
-                change: Change::RevokeCredentials { name, time },
-                ..
-            },
-        ) = cep_messages::decode(bytes)
-        && endpoint
-            .watch_revocations()
-            .borrow()
-            .has_capacity_for(&name)
+        && let Ok(command) = cep_messages::decode::<Command>(bytes)
+        && let Command::RevokeCredentials { name, time }
+        | Command::Authored {
+            change: Change::RevokeCredentials { name, time },
+            ..
+        } = command.get_inner()
+        && endpoint.watch_revocations().borrow().has_capacity_for(name)
     {
         let mut revocations = Revocations::default();
-        revocations.insert(&name, time);
+        revocations.insert(name, *time);
         endpoint.add_revocations(&revocations);
     }
 }

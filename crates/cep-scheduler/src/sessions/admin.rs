@@ -16,10 +16,11 @@ use cep_messages::replication::NodeEntry;
 use cep_messages::session::{CallError, Subject};
 use cep_transport::{Identity, KnownGrants, Role};
 
-use super::leader_thread::{describe_not_serving, propose_request_command, read_wall_clock};
+use super::leader_thread::{add_request_time, describe_not_serving, read_wall_clock};
 use super::{Sessions, Shared};
-use crate::access::{get_author, hide_file_names, propose_change};
+use crate::access::hide_file_names;
 use crate::catalog::run_blocking;
+use crate::proposer::Proposer;
 
 /// The status omits the leader's knowledge if its thread is busy for this long.
 const OBSERVATION_TIMEOUT: Duration = Duration::from_millis(600);
@@ -148,6 +149,7 @@ impl Sessions {
     pub(super) async fn execute_admin_call(
         &self,
         identity: &Identity,
+        proposer: &Proposer,
         call: AdminCall,
     ) -> Result<AdminReply, CallError> {
         let is_operator = matches!(identity.role, Role::Publisher | Role::Scheduler);
@@ -185,15 +187,17 @@ impl Sessions {
                     request,
                     peer,
                 };
-                propose_request_command(&self.0.raft, command).await?;
+                proposer
+                    .propose_command(add_request_time(&self.0.raft, command))
+                    .await?;
                 Ok(AdminReply::Done)
             }
             AdminCall::RevokeCredentials { name, time } => self
-                .revoke_credentials(identity, name, time)
+                .revoke_credentials(identity, proposer, name, time)
                 .await
                 .map(AdminReply::Revoked),
             AdminCall::RecordCredential { issuer, name, role } => self
-                .record_credential(identity, issuer, name, role)
+                .record_credential(identity, proposer, issuer, name, role)
                 .await
                 .map(|()| AdminReply::Done),
             AdminCall::ListChanges { after } => {
@@ -223,7 +227,7 @@ impl Sessions {
                 identity.name, identity.role
             ))),
             AdminCall::ForgetNode(node) if is_operator => self
-                .forget_node(identity, node)
+                .forget_node(proposer, node)
                 .await
                 .map(|()| AdminReply::Done),
             AdminCall::ForgetNode(_) => Err(CallError::Denied(format!(
@@ -302,7 +306,7 @@ impl Sessions {
         nodes.await.ok_or_else(describe_not_serving)
     }
 
-    async fn forget_node(&self, caller: &Identity, node: NodeId) -> Result<(), CallError> {
+    async fn forget_node(&self, proposer: &Proposer, node: NodeId) -> Result<(), CallError> {
         // The caller may have listed the nodes under the previous leader.
         let nodes = self.list_nodes().await?;
         if nodes.get(&node).is_some_and(NodeEntry::is_alive) {
@@ -311,9 +315,7 @@ impl Sessions {
             )));
         }
         let change = Change::ForgetNode(node);
-        propose_change(&self.0.raft, get_author(caller), change)
-            .await
-            .map(drop)
+        proposer.propose_change(change).await.map(drop)
     }
 
     /// Returns one page. It has every request in its ID range that was acknowledged before the call.

@@ -6,6 +6,7 @@ use cep_core::leader::RequestedSession;
 use cep_core::requests::check_selection_size;
 use cep_core::state::ClusterState;
 use cep_layout::{Location, Selection, VersionId};
+use cep_messages::admin::AdminReply;
 use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{Call, CallError, InstanceId, Registration, Reply};
 use cep_transport::{Identity, Role};
@@ -13,7 +14,8 @@ use cep_transport::{Identity, Role};
 use super::Sessions;
 use super::client::{Client, SessionRoute};
 use super::leader_thread::{describe_not_serving, propose_request_command};
-use crate::access::Right;
+use crate::access::{Right, get_author};
+use crate::proposer::Proposer;
 
 impl Sessions {
     /// Executes `call`. Returns no reply for an attachment, which the leader thread answers in
@@ -25,6 +27,47 @@ impl Sessions {
         client: &Client,
         route: Option<Arc<SessionRoute>>,
         call: Call,
+    ) -> Result<Option<Reply>, CallError> {
+        let proposer = Proposer::for_call(
+            &self.0.raft,
+            get_author(&client.identity),
+            call.get_attempt(),
+        );
+        let proposer = Box::pin(proposer).await?;
+        // The first attempt may have ended the caller's own right.
+        if let Some(result) = proposer.find_earlier_result()? {
+            return Box::pin(self.resume_call(client, call, result))
+                .await
+                .map(Some);
+        }
+        let result = self.execute_new_call(client, route, call, &proposer).await;
+        result.map_err(|error| proposer.convert_error(error))
+    }
+
+    /// Answers a repetition of `call`, whose final command has had `result`.
+    async fn resume_call(
+        &self,
+        client: &Client,
+        call: Call,
+        result: Applied,
+    ) -> Result<Reply, CallError> {
+        Ok(match (call, result) {
+            (Call::Catalog(call, _), result) => {
+                let reply = self.0.catalog.resume_call(call, result).await?;
+                self.send_grants(client);
+                Reply::Catalog(Box::new(reply))
+            }
+            (_, Applied::Revoked(time)) => Reply::Admin(AdminReply::Revoked(time)),
+            _ => Reply::Admin(AdminReply::Done),
+        })
+    }
+
+    async fn execute_new_call(
+        &self,
+        client: &Client,
+        route: Option<Arc<SessionRoute>>,
+        call: Call,
+        proposer: &Proposer,
     ) -> Result<Option<Reply>, CallError> {
         let (identity, right) = (&client.identity, Right::from_call(&call));
         let check_right = || {
@@ -80,8 +123,8 @@ impl Sessions {
                 Box::pin(propose_request_command(&self.0.raft, command)).await?;
                 return Ok(Some(Reply::Finished));
             }
-            Call::Catalog(call) => {
-                let result = Box::pin(self.0.catalog.handle_call(identity, call)).await;
+            Call::Catalog(call, _) => {
+                let result = Box::pin(self.0.catalog.handle_call(identity, proposer, call)).await;
                 // The result may come from a later state than the first check.
                 if !matches!(right, Some(Right::Publish(_))) || result.is_err() {
                     check_right()?;
@@ -89,9 +132,9 @@ impl Sessions {
                 self.send_grants(client);
                 return Ok(Some(Reply::Catalog(Box::new(result?))));
             }
-            Call::Admin(call) => {
+            Call::Admin(call, _) => {
                 return Ok(Some(Reply::Admin(
-                    Box::pin(self.execute_admin_call(identity, call)).await?,
+                    Box::pin(self.execute_admin_call(identity, proposer, call)).await?,
                 )));
             }
         };

@@ -307,13 +307,16 @@ pub(super) fn read_wall_clock() -> UnixSeconds {
     elapsed.unwrap_or_default().as_secs()
 }
 
-/// Commits `command` with the current wall clock time.
+/// Adds the current wall clock time and the leader's age to `command`.
+pub(super) fn add_request_time(raft: &RaftHandle, command: RequestCommand) -> Command {
+    let (time, age) = (read_wall_clock(), raft.get_leader_age());
+    Command::RequestWithAge { time, age, command }
+}
+
+/// Commits `command`, which is idempotent, with the current time.
 pub(super) async fn propose_request_command(
     raft: &RaftHandle,
     command: RequestCommand,
 ) -> CommandResult {
-    let time = read_wall_clock();
-    let age = raft.get_leader_age();
-    raft.propose(Command::RequestWithAge { time, age, command })
-        .await
+    raft.propose(add_request_time(raft, command)).await
 }

@@ -8,7 +8,7 @@ use cep_messages::session::CallError;
 use cep_transport::{Identity, Role, get_unix_milliseconds, validate_name};
 
 use super::Sessions;
-use crate::access::{get_author, propose_change};
+use crate::proposer::Proposer;
 
 impl Sessions {
     /// Adds each applied revocation to the endpoint, from which the connections announce it.
@@ -32,6 +32,7 @@ impl Sessions {
     pub(super) async fn revoke_credentials(
         &self,
         caller: &Identity,
+        proposer: &Proposer,
         name: String,
         time: UnixMilliseconds,
     ) -> Result<UnixMilliseconds, CallError> {
@@ -56,7 +57,7 @@ impl Sessions {
         let time = time.max(revocations.compute_next_time(&name, get_unix_milliseconds()));
         tracing::info!("{:?} revokes the credentials of {name:?}", caller.name);
         let change = Change::RevokeCredentials { name, time };
-        propose_change(&self.0.raft, get_author(caller), change).await?;
+        proposer.propose_change(change).await?;
         Ok(time)
     }
 
@@ -64,6 +65,7 @@ impl Sessions {
     pub(super) async fn record_credential(
         &self,
         caller: &Identity,
+        proposer: &Proposer,
         issuer: String,
         name: String,
         role: String,
@@ -83,6 +85,10 @@ impl Sessions {
             is_scheduler: true,
         };
         let change = Change::IssueCredential { name, role };
-        propose_change(&self.0.raft, author, change).await.map(drop)
+        proposer
+            .with_author(author)
+            .propose_change(change)
+            .await
+            .map(drop)
     }
 }

@@ -10,7 +10,7 @@ use cep_messages::admin::{
     AdminCall, AdminReply, MAX_REQUESTS_PER_PAGE, Overview, ReplicaState, ReplicaStatus,
     RequestStatus, SchedulerStatus,
 };
-use cep_messages::session::{Call, FromScheduler, MAX_FRAME_BYTES, Reply, ToScheduler};
+use cep_messages::session::{FromScheduler, MAX_FRAME_BYTES, Reply, ToScheduler};
 use cep_transport::{Config, Endpoint, Service, resolve_address};
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -141,7 +141,7 @@ async fn call_replica(
             .writer
             .send(&ToScheduler::Call {
                 id: 0,
-                call: Call::Admin(call),
+                call: call.into(),
             })
             .await?;
         loop {
@@ -182,7 +182,7 @@ impl SchedulerClient {
 
     /// Executes an operator's call like [`Self::call`].
     pub async fn call_admin(&self, call: AdminCall) -> Result<AdminReply, Error> {
-        unwrap_admin_reply(self.call(Call::Admin(call)).await?)
+        unwrap_admin_reply(self.call(call.into()).await?)
     }
 
     /// Returns the active and the recently ended requests, in the order of their registration.
@@ -219,7 +219,7 @@ impl SchedulerClient {
 
     /// Removes a dead node from the node table.
     pub async fn forget_node(&self, node: NodeId) -> Result<(), Error> {
-        // The removal cannot check this, because its repetition finds the node removed.
+        // The log accepts an unknown node, as logs of earlier formats have repetitions.
         let AdminReply::Nodes(nodes) = self.call_admin(AdminCall::ListNodes).await? else {
             return Err(describe_wrong_reply("listing"));
         };

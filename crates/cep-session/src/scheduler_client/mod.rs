@@ -19,11 +19,12 @@ mod session;
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::{Hash, Location, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
+use cep_messages::operation::{Attempt, OperationId};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Reply};
 use cep_transport::{Config, Endpoint, SchedulerAddress};
 use parking_lot::Mutex;
@@ -47,7 +48,7 @@ pub const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The largest encoded call. The rest of a frame is left for its envelope.
-const MAX_CALL_BYTES: usize = MAX_FRAME_BYTES - 64;
+const MAX_CALL_BYTES: usize = MAX_FRAME_BYTES - 128;
 
 /// A handle to the scheduler replicas. Its connections close when the last clone is dropped.
 #[derive(Clone)]
@@ -184,17 +185,24 @@ impl SchedulerClient {
     }
 
     /// Executes `call` on the leader, and repeats it after a leader change or a temporary refusal.
+    /// It takes effect at most once.
     ///
     /// There is no timeout while a live leader is executing the call; see [`LEADER_TIMEOUT`].
     pub async fn call(&self, call: Call) -> Result<Reply, Error> {
         check_call_size(&call)?;
         let (budget, mut delay) = (self.get_budget(), MIN_RETRY_DELAY);
+        let (operation, mut first_sent_at) = (OperationId(rand::random()), None::<Instant>);
         loop {
             let leader = self.wait_for_leader(&budget).await?;
+            let attempt = Attempt {
+                operation,
+                repetition_delay_s: first_sent_at.map(|time| time.elapsed().as_secs() as u32 + 1),
+            };
+            first_sent_at.get_or_insert_with(Instant::now);
             let mut stopwatch = Stopwatch::start_at(Duration::ZERO);
             let refusal = tokio::select! {
                 biased;
-                result = leader.link.call(call.clone()) => match result {
+                result = leader.link.call(call.clone().with_attempt(attempt)) => match result {
                     Err(refusal @ CallError::Retry(_)) => Some(refusal),
                     result => return Ok(result?),
                 },
@@ -220,7 +228,7 @@ impl SchedulerClient {
 
     /// Executes a catalog call like [`Self::call`].
     pub async fn call_catalog(&self, call: CatalogCall) -> Result<CatalogReply, Error> {
-        match self.call(Call::Catalog(call)).await? {
+        match self.call(call.into()).await? {
             Reply::Catalog(reply) => Ok(*reply),
             _ => Err(describe_wrong_reply("catalog")),
         }

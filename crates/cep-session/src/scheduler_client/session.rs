@@ -381,10 +381,10 @@ impl SessionTask {
         if let Registration::Worker(worker) = &self.registration {
             channel.link.send(ToScheduler::Call {
                 id: UNAWAITED_CALL_ID,
-                call: Call::Admin(AdminCall::SetOrigin(
-                    worker.request,
-                    get_origin(worker.job.clone()),
-                )),
+                call: Call::Admin(
+                    AdminCall::SetOrigin(worker.request, get_origin(worker.job.clone())),
+                    None,
+                ),
             });
         }
         self.emit_event(SessionEvent::Attached { peer });

@@ -63,6 +63,7 @@ pub enum Timer {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "most events are messages")]
 pub enum Event {
     Message {
         connection: ConnectionId,

@@ -240,7 +240,7 @@ impl World {
                 )?;
                 return Ok(Reply::Finished);
             }
-            Call::Catalog(_) | Call::Admin(_) => unreachable!("no simulated peer makes {call:?}"),
+            Call::Catalog(..) | Call::Admin(..) => unreachable!("no simulated peer makes {call:?}"),
         };
         self.attach(term_index, connection, attachment)
     }

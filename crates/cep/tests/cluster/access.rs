@@ -101,7 +101,7 @@ async fn schedulers_deny_every_call_that_names_a_restricted_version() {
         }),
     ];
     let client = SchedulerClient::new(&load_config(&cluster, "eve")).unwrap();
-    for call in calls.into_iter().map(Call::Catalog).chain([register]) {
+    for call in calls.into_iter().map(Call::from).chain([register]) {
         let error = client.call(call.clone()).await.unwrap_err();
         assert!(error.to_string().contains(DENIAL), "{call:?}: {error}");
     }

@@ -279,7 +279,9 @@ fn repair_copies_archived_versions(commit: &str) {
     let cluster = start_archived_cluster(commit);
     for dataset in DATASETS {
         let command = format!("dataset set {dataset} --copies 3");
-        cluster.cep(&command).expect_failure(1, &["has no owner"]);
+        if commit != "9f269689" {
+            cluster.cep(&command).expect_failure(1, &["has no owner"]);
+        }
         let restriction = format!(
             "dataset set {dataset} --owner publisher --readers none --config cluster/scheduler.toml"
         );
@@ -368,6 +370,42 @@ fn caches_serve_their_lines(commit: &str) {
     assert_content(&cluster.get_path("cached"), &expected);
 }
 
+fn appended_chains_keep_their_bytes_and_readers(commit: &str) {
+    let cluster = start_archived_cluster(commit);
+    for name in DATASETS.map(|dataset| format!("{dataset}-run")) {
+        for (step, file, expected) in [
+            ("s1", "series.nc", format!("{name}-s1/series.nc")),
+            ("s2", "", name.clone()),
+        ] {
+            let get =
+                format!("get {name}@{step} {file} --output {name}@{step} --config cluster/{name}");
+            (cluster.cep(&format!("{get}-outsider.toml"))).expect_failure(1, &["is not a reader"]);
+            cluster.cep(&format!("{get}-reader.toml")).expect_success();
+            let compare = format!("diff --recursive {expected} {name}@{step}");
+            cluster.build_script(&compare).expect_success();
+        }
+    }
+}
+
+fn unfinished_updates_complete(commit: &str) {
+    let cluster = start_archived_cluster(commit);
+    for name in DATASETS.map(|dataset| format!("{dataset}-run")) {
+        let update = format!("get {name}@latest --output {name}-mirror --update");
+        cluster.cep(&update).expect_success();
+        let compare = format!("diff --recursive {name} {name}-mirror");
+        cluster.build_script(&compare).expect_success();
+    }
+}
+
+fn copies_of_repair_are_served(commit: &str) {
+    let cluster = start_archived_cluster(commit);
+    cluster.kill("node-0");
+    for name in DATASETS.map(|dataset| format!("{dataset}-repaired@v1")) {
+        (cluster.cep(&format!("get {name} --output {name}"))).expect_success();
+        assert_tree(&cluster, &name);
+    }
+}
+
 /// Runs each of the named functions on the archive of each listed commit.
 macro_rules! test_releases {
     ($releases:tt: $($name:ident),* $(,)?) => {$(test_releases!(@module $name $releases);)*};
@@ -382,7 +420,7 @@ macro_rules! test_releases {
 }
 
 test_releases!(
-    [commit_76973b8, commit_e2b03d5, commit_7ae4301, commit_d4e35c2]:
+    [commit_76973b8, commit_e2b03d5, commit_7ae4301, commit_d4e35c2, commit_9f269689]:
     schedulers_keep_versions_requests_and_removed_digests,
     scheduler_with_an_empty_disk_installs_and_reopens_the_archived_snapshot,
     open_versions_are_sealed_with_their_publications,
@@ -393,8 +431,15 @@ test_releases!(
 );
 
 test_releases!(
-    [commit_e2b03d5, commit_7ae4301, commit_d4e35c2]:
+    [commit_e2b03d5, commit_7ae4301, commit_d4e35c2, commit_9f269689]:
     pinned_copies_are_served_and_drains_continue,
     revocations_and_partial_outputs_are_kept,
     caches_serve_their_lines,
+);
+
+test_releases!(
+    [commit_9f269689]:
+    appended_chains_keep_their_bytes_and_readers,
+    unfinished_updates_complete,
+    copies_of_repair_are_served,
 );

@@ -133,31 +133,30 @@ impl Fixture {
             },
             CatalogCall::Remove {
                 name,
-                nonce: 1,
                 deletes_pinned_copies: true,
             },
         ]
-        .map(Call::Catalog);
+        .map(Call::from);
         let node_calls = [
             register(holder_registration.clone()),
             register(stage_registration.clone()),
             reattach(holder_registration),
             reattach(stage_registration),
-            Call::Catalog(CatalogCall::PollTasks {
+            Call::from(CatalogCall::PollTasks {
                 node,
                 running: Vec::new(),
                 cursor: None,
                 processed_bytes: 0,
             }),
-            Call::Catalog(CatalogCall::CompleteTask {
+            Call::from(CatalogCall::CompleteTask {
                 node,
                 task: TaskId::default(),
                 result: Ok(TaskOutput::Done),
             }),
-            Call::Catalog(CatalogCall::GetNodeVersions {
+            Call::from(CatalogCall::GetNodeVersions {
                 versions: vec![(version, None)],
             }),
-            Call::Catalog(CatalogCall::GetNodeRecords {
+            Call::from(CatalogCall::GetNodeRecords {
                 node,
                 version,
                 start: 0,
@@ -217,7 +216,7 @@ async fn every_role_is_denied_the_calls_of_the_other_roles() {
             .into_iter()
             .filter(|(permitted, _)| *permitted != role)
         {
-            let is_removal = matches!(call, Call::Catalog(CatalogCall::Remove { .. }));
+            let is_removal = matches!(call, Call::Catalog(CatalogCall::Remove { .. }, _));
             // A scheduler credential manages every dataset.
             if !(is_removal && role == Role::Scheduler) {
                 assert_denied(&client, role, call).await;
@@ -262,8 +261,8 @@ async fn no_role_takes_over_the_request_of_another_name() {
             },
         ];
         if matches!(role, Role::Reader | Role::Node) {
-            calls.push(Call::Admin(AdminCall::ForgetNode(NodeId(1))));
-            calls.push(Call::Admin(AdminCall::CancelRequest(REQUEST, peer)));
+            calls.push(Call::from(AdminCall::ForgetNode(NodeId(1))));
+            calls.push(Call::from(AdminCall::CancelRequest(REQUEST, peer)));
         }
         for call in calls {
             assert_denied(&client, role, call).await;
@@ -362,10 +361,7 @@ async fn sessions_of_one_client_fail_over_together_and_end_separately() {
     sessions.truncate(10);
     let wait_for_closures = async {
         loop {
-            let reply = client
-                .call(Call::Admin(AdminCall::GetStatus))
-                .await
-                .unwrap();
+            let reply = client.call(Call::from(AdminCall::GetStatus)).await.unwrap();
             if let Reply::Admin(AdminReply::Status(status)) = reply
                 && status.overview.worker_session_count == Some(9)
             {
@@ -420,7 +416,7 @@ async fn malformed_frames_and_unread_replies_do_not_affect_other_clients() {
                 .writer
                 .queue(&ToScheduler::Call {
                     id,
-                    call: Call::Admin(AdminCall::GetStatus),
+                    call: Call::from(AdminCall::GetStatus),
                 })
                 .unwrap();
         }

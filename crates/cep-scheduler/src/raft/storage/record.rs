@@ -16,7 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 /// The version of the identity, log and snapshot formats, including the commands and the state.
 /// Earlier versions are read too: they have fewer commands and log operations, and other encodings of the state.
-pub(super) const FORMAT_VERSION: u32 = 5;
+pub(super) const FORMAT_VERSION: u32 = 6;
 
 /// A large file is synchronized in steps of this size, so that it never delays a log fsync long.
 const SYNC_STEP_BYTES: usize = 8 << 20;

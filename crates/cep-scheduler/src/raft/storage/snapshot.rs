@@ -12,7 +12,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use cep_core::state::{ClusterStateV1, ClusterStateV2, ClusterStateV3, ClusterStateV4};
+use cep_core::state::{
+    ClusterStateV1, ClusterStateV2, ClusterStateV3, ClusterStateV4, ClusterStateV5,
+};
 use cep_store::directory_lock::DirectoryLock;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -42,6 +44,7 @@ pub(in crate::raft) fn parse_snapshot(
         2 => AppliedState::convert_encoding::<ClusterStateV2>(bytes)?.into(),
         3 => AppliedState::convert_cluster_state::<ClusterStateV3>(bytes)?.into(),
         4 => AppliedState::convert_cluster_state::<ClusterStateV4>(bytes)?.into(),
+        5 => AppliedState::convert_cluster_state::<ClusterStateV5>(bytes)?.into(),
         _ => bytes.into(),
     };
     Ok((summary.meta, state))

@@ -137,7 +137,7 @@ impl Shared {
         | Command::Authored {
             change: Change::Catalog(command),
             ..
-        }) = command
+        }) = command.get_inner()
         else {
             return None;
         };
