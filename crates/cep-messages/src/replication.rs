@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use cep_layout::{
     Extent, GROUP_BYTES, Location, MAX_SEGMENT_BYTES, NodeId, PeerId, RangeSet, SegmentId,
@@ -254,15 +255,21 @@ pub struct CopyReport {
     /// Those of `missing_keys` that it may have, because their check has no result.
     pub untested_keys: RangeSet,
     /// The verified keys that are only edge groups of a replica, which a plain removal deletes, or
-    /// only on volatile storage or in a file that cannot be synced.
+    /// only on volatile storage, in a `cep mount` or in a file that cannot be synced. A node that has
+    /// stored its drain lists all keys.
     pub uncounted_keys: RangeSet,
+    /// The other verified keys that are only on storage that the node cannot identify.
+    pub unidentified_keys: RangeSet,
+    /// The keys whose files have been missing for less than the repair delay, and the time until the
+    /// first of those reaches it.
+    pub awaited: Option<(RangeSet, Duration)>,
     /// The size of the pinned copies that the task has added.
     pub copied_bytes: u64,
     /// The sources that have not answered a pull of the task.
     pub unreachable_sources: Vec<NodeId>,
     /// The verified keys without a pinned copy, by the file that has them.
     pub published_keys: BTreeMap<FileIdentity, RangeSet>,
-    /// The pinned copies that the task has added.
+    /// The pinned copies that the task has added, if repair may delete them.
     pub added_binding: Option<PinnedBinding>,
     pub deleted_bytes: u64,
 }

@@ -2,7 +2,7 @@
 //!
 //! A file system is as durable as the least durable storage below it: the layers of an overlay, the
 //! members of a device-mapper, RAID or Btrfs volume, and the file of a loop device. The storage of a
-//! server, as for NFS or FUSE, is invisible, and counts as durable.
+//! server, as for NFS or FUSE, is invisible, and so is unidentified.
 
 use std::cell::OnceCell;
 use std::collections::HashMap;
@@ -19,15 +19,27 @@ use super::ioctl::{has_block_map, open_without_waiting, read_filesystem_uuid};
 use super::mounts::MountTable;
 
 const RAMFS_MAGIC: FsWord = 0x8584_58f6;
+/// The types of the local file systems that have no device number of a block device, or may lack sysfs.
+const DISK_MAGICS: [FsWord; 5] = [
+    libc::EXT4_SUPER_MAGIC,
+    libc::XFS_SUPER_MAGIC,
+    libc::F2FS_SUPER_MAGIC,
+    0x2fc1_2fc1, // ZFS
+    0xca45_1a4e, // bcachefs
+];
 /// The names of the block devices in memory, without their numbers: brd, zram and null_blk.
 const MEMORY_DEVICE_NAMES: [&str; 3] = ["ram", "zram", "nullb"];
 
 /// Whether a reboot keeps the synced files of a file system. Less durable values are smaller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Durability {
+pub(crate) enum Durability {
+    /// The file system is a `cep mount`, which only shows the copies of others.
+    CepMount,
     Volatile,
-    /// An overlay has layers that this process cannot reach, as in a container.
+    /// An overlay has layers that this process cannot reach, as in a container. No file has this value.
     Unknown,
+    /// A server or a FUSE process has the storage. It may be scratch space, or the disk of any host.
+    Unidentified,
     Durable,
 }
 
@@ -36,37 +48,43 @@ enum Durability {
 #[derive(Default)]
 pub(crate) struct DurabilityCache {
     devices: HashMap<u64, Durability>,
-    /// The results of [`Self::is_mount_durable`], by mount point.
-    mount_points: HashMap<PathBuf, bool>,
+    /// The results of [`Self::examine_mount`], by mount point.
+    mount_points: HashMap<PathBuf, Durability>,
     mounts: OnceCell<MountTable>,
 }
 
 impl DurabilityCache {
-    /// Returns whether a reboot keeps the regular file at `path`, once it is synced.
-    pub(crate) fn is_durable(&mut self, path: &Path) -> io::Result<bool> {
+    /// Returns the durability of the regular file at `path`, once it is synced.
+    pub(crate) fn examine_file(&mut self, path: &Path) -> io::Result<Durability> {
         Ok(match self.examine_path(path)? {
-            Durability::Volatile => false,
-            Durability::Unknown => has_block_map(&open_without_waiting(path)?),
-            Durability::Durable => true,
+            Durability::Unknown if has_block_map(&open_without_waiting(path)?) => {
+                Durability::Durable
+            }
+            Durability::Unknown => Durability::Volatile,
+            durability => durability,
         })
     }
 
-    /// Like [`Self::is_durable`] for a canonical `path`, but examines only its mount. That takes no
+    /// Like [`Self::examine_file`] for a canonical `path`, but examines only its mount. That takes no
     /// system call for each file, and never waits for a server.
-    pub(crate) fn is_mount_durable(&mut self, path: &Path) -> bool {
+    pub(crate) fn examine_mount(&mut self, path: &Path) -> Durability {
         let Some(mount_point) = self.get_mounts().find_local_mount_point(path) else {
-            return true;
+            return match self.get_mounts().is_in_cep_mount(path) {
+                true => Durability::CepMount,
+                false => Durability::Unidentified,
+            };
         };
-        if let Some(&is_durable) = self.mount_points.get(mount_point) {
-            return is_durable;
+        if let Some(&durability) = self.mount_points.get(mount_point) {
+            return durability;
         }
-        let is_durable = match self.examine_path(mount_point) {
-            Ok(Durability::Volatile) => false,
-            Ok(Durability::Durable) => true,
-            _ => self.is_durable(path).unwrap_or(false),
+        let durability = match self.examine_path(mount_point) {
+            Ok(Durability::Unknown) | Err(_) => {
+                self.examine_file(path).unwrap_or(Durability::Volatile)
+            }
+            Ok(durability) => durability,
         };
-        self.mount_points.insert(mount_point.to_owned(), is_durable);
-        is_durable
+        self.mount_points.insert(mount_point.to_owned(), durability);
+        durability
     }
 
     fn get_mounts(&self) -> &MountTable {
@@ -85,7 +103,16 @@ impl DurabilityCache {
             libc::TMPFS_MAGIC | libc::HUGETLBFS_MAGIC | RAMFS_MAGIC => Durability::Volatile,
             libc::OVERLAYFS_SUPER_MAGIC => self.examine_overlay(path),
             libc::BTRFS_SUPER_MAGIC => self.examine_btrfs(path),
-            _ => self.examine_device(&get_device_directory(device)),
+            libc::FUSE_SUPER_MAGIC if self.get_mounts().is_cep_device(device) => {
+                Durability::CepMount
+            }
+            libc::FUSE_SUPER_MAGIC => Durability::Unidentified,
+            _ if DISK_MAGICS.contains(&filesystem_type)
+                || get_device_directory(device).exists() =>
+            {
+                self.examine_device(&get_device_directory(device))
+            }
+            _ => Durability::Unidentified,
         };
         self.devices.insert(device, durability);
         Ok(durability)
@@ -145,7 +172,7 @@ impl DurabilityCache {
     /// Examines the file of a loop device. One that no path leads to is volatile: it may have been
     /// deleted, or be a memfd.
     fn examine_image(&mut self, path: &Path) -> Durability {
-        let is_durable = match path.metadata() {
+        let durability = match path.metadata() {
             Ok(metadata) if metadata.file_type().is_block_device() => {
                 return self.examine_device(&get_device_directory(metadata.rdev()));
             }
@@ -153,14 +180,10 @@ impl DurabilityCache {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => path
                 .ancestors()
                 .find_map(|ancestor| self.examine_path(ancestor).ok())
-                .is_some_and(|durability| durability == Durability::Durable),
-            _ => self.is_durable(path).unwrap_or(false),
+                .filter(|&durability| durability != Durability::Unknown),
+            _ => self.examine_file(path).ok(),
         };
-        if is_durable {
-            Durability::Durable
-        } else {
-            Durability::Volatile
-        }
+        durability.unwrap_or(Durability::Volatile)
     }
 }
 
@@ -168,7 +191,6 @@ fn get_device_directory(device: u64) -> PathBuf {
     format!("/sys/dev/block/{}:{}", major(device), minor(device)).into()
 }
 
-/// The path of a published file may have come to lead to a FIFO.
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::symlink;

@@ -6,7 +6,7 @@ mod lease;
 mod mount_watcher;
 mod mounts;
 
-pub(crate) use durability::DurabilityCache;
+pub(crate) use durability::{Durability, DurabilityCache};
 pub(crate) use ioctl::read_filesystem_uuid;
 pub(crate) use lease::has_other_writer;
 pub use mount_watcher::MountWatcher;

@@ -7,6 +7,8 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{major, minor};
+
 /// The types of the file systems without a device number of a block device, and without a server.
 const LOCAL_TYPES: [&str; 9] = [
     "bcachefs",
@@ -27,6 +29,8 @@ struct Mount {
     id: String,
     /// Whether it has no server, which could block a system call.
     is_local: bool,
+    /// The device number as `MAJOR:MINOR`, if it is a mount of `cep mount`.
+    cep_device: Option<String>,
     options: String,
 }
 
@@ -37,11 +41,13 @@ impl MountTable {
         let parse_line = |line: &str| {
             let (mount, filesystem) = line.split_once(" - ")?;
             let [id, _, device, _, path] = *Vec::from_iter(mount.split(' ')).first_chunk()?;
-            let [kind, _, options] = *Vec::from_iter(filesystem.split(' ')).first_chunk()?;
+            let [kind, source, options] = *Vec::from_iter(filesystem.split(' ')).first_chunk()?;
             let mount = Mount {
                 id: id.to_owned(),
                 is_local: LOCAL_TYPES.contains(&kind)
                     || !device.starts_with("0:") && kind != "fuseblk",
+                cep_device: matches!((kind, source), ("fuse.cep", _) | ("fuse", "cep"))
+                    .then(|| device.to_owned()),
                 options: options.to_owned(),
             };
             Some((decode_path(path).into(), mount))
@@ -58,6 +64,17 @@ impl MountTable {
     pub(crate) fn find_local_mount_point<'a>(&self, path: &'a Path) -> Option<&'a Path> {
         let (path, mount) = self.find_mount(path)?;
         mount.is_local.then_some(path)
+    }
+
+    /// Returns whether the mount above the canonical `path` is one of `cep mount`.
+    pub(super) fn is_in_cep_mount(&self, path: &Path) -> bool {
+        (self.find_mount(path)).is_some_and(|(_, mount)| mount.cep_device.is_some())
+    }
+
+    /// Returns whether `device` is the device number of a `cep mount`.
+    pub(super) fn is_cep_device(&self, device: u64) -> bool {
+        let device = format!("{}:{}", major(device), minor(device));
+        (self.0.values()).any(|mount| mount.cep_device.as_ref() == Some(&device))
     }
 
     /// Returns the ID of the mount above the canonical `path`. No other gets it while it has an open file.

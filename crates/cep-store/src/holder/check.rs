@@ -85,6 +85,9 @@ impl HeldSegment {
             return false;
         }
         self.log_change(&previous, &health);
+        if health.is_source_missing && !previous.is_source_missing {
+            self.missing_since.restart();
+        }
         let mut current = self.health.lock();
         // Further reads may have failed meanwhile.
         health.untested_groups = current

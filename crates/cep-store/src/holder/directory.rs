@@ -35,7 +35,7 @@ use super::index_file::{list_numbered, read_optional_index, write_index};
 use crate::directory_lock::{DirectoryLock, is_local_filesystem};
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
 use crate::files::{create_directories, run_in_parallel};
-use crate::filesystem::DurabilityCache;
+use crate::filesystem::{Durability, DurabilityCache};
 use crate::io_error::IoContext;
 use crate::ownership::{find_foreign_file, is_empty_file, starts_with_record};
 
@@ -151,10 +151,10 @@ impl NodeDirectory {
         entries.any(|entry| is_version_file(entry.path()) && starts_with_record(entry.path()))
     }
 
-    /// Returns whether a reboot keeps the locked directory.
-    pub(super) fn is_durable(&self) -> Result<bool, HolderError> {
+    /// Returns the durability of the locked directory.
+    pub(super) fn examine_storage(&self) -> Result<Durability, HolderError> {
         let path = self.get_incoming_lock_path();
-        let result = DurabilityCache::default().is_durable(&path);
+        let result = DurabilityCache::default().examine_file(&path);
         Ok(result.context("access", &path)?)
     }
 

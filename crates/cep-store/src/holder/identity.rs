@@ -23,6 +23,35 @@ pub(super) struct FilesystemCache {
 }
 
 impl HolderStore {
+    /// Returns every file in which the node has `segments`, or only those of pinned copies, each with its
+    /// group keys. Accesses no published file.
+    pub fn list_files(
+        &self,
+        version: VersionId,
+        segments: &RangeSet,
+        is_pinned_only: bool,
+    ) -> BTreeMap<FileIdentity, RangeSet> {
+        let (held, mut files) = (self.get_version(version), BTreeMap::<_, RangeSet>::new());
+        let mut pinned_files = BTreeMap::new();
+        let copies = held.iter().flat_map(|held| held.select_copies(segments));
+        for copy in copies.filter(|copy| copy.is_pinned() || !is_pinned_only) {
+            let path = &copy.bound.source.path;
+            let identify_pinned = || {
+                let metadata = path.metadata().ok()?;
+                Some(KnownFile::new(&metadata, read_filesystem_uuid(path)).identity)
+            };
+            let pinned_file = (copy.is_pinned())
+                .then(|| *pinned_files.entry(path).or_insert_with(identify_pinned));
+            let file = pinned_file.flatten();
+            let keys = files.entry(file.unwrap_or_else(|| copy.get_file_identity()));
+            let keys = keys.or_default();
+            for run in copy.list_keys_except(copy.bound.get_absent_groups()) {
+                keys.insert(run);
+            }
+        }
+        files
+    }
+
     /// Records the identity of the published file of `copy`, which has `metadata`. Returns whether it is new.
     pub(super) fn identify_file(
         &self,

@@ -37,6 +37,7 @@ mod index_file;
 mod known_file;
 mod layer_table;
 mod marker;
+mod missing_since;
 mod monitor;
 mod open_file;
 mod part;

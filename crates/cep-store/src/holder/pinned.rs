@@ -33,7 +33,7 @@ use crate::io_error::IoContext;
 /// Where a download of pinned copies gets its bytes, and how much space it may use.
 pub struct PinOptions {
     pub sources: Vec<NodeId>,
-    /// The segments that are downloaded even if the node has an intact copy.
+    /// The segments that are downloaded even if the node has an intact published copy.
     pub shared_segments: RangeSet,
     pub is_repair: bool,
 }
@@ -51,7 +51,8 @@ struct StagedSegment {
 pub struct StagedCopies {
     directory: NodeDirectory,
     segments: Vec<StagedSegment>,
-    is_repair: bool,
+    /// Whether repair may delete the copies.
+    pub(super) is_repair: bool,
     /// The sources that have not answered a pull.
     pub unreachable_sources: Vec<NodeId>,
     pub skipped_copies: SkippedCopies,
@@ -97,7 +98,12 @@ impl HolderStore {
         for record in records.segments {
             let missing =
                 self.find_missing_groups(records.version.id, record.id, &staged.skipped_copies);
-            if !shared_segments.contains(record.id.into())
+            // Another task may have pinned it while this one has waited for the lock.
+            let is_pinned = || {
+                self.find_pinned_groups(records.version.id, record.id, &staged.skipped_copies)
+                    == list_groups(&record.extent)
+            };
+            if (!shared_segments.contains(record.id.into()) || is_pinned())
                 && missing
                     .is_some_and(|groups| !download.has_any_source(&mut fetcher, record, groups))
             {

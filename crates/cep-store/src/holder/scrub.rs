@@ -260,11 +260,40 @@ impl HolderStore {
             let damaged = states.missing.subtract(&states.absent).subtract(&untested);
             let uncounted = states.uncounted.subtract(&states.missing);
             copies[0].append_keys(&uncounted, &mut report.uncounted_keys);
+            let unidentified = states.unidentified.subtract(&states.uncounted);
+            copies[0].append_keys(&unidentified, &mut report.unidentified_keys);
             copies[0].append_keys(&states.missing, &mut report.missing_keys);
             copies[0].append_keys(&damaged, &mut report.damaged_keys);
             copies[0].append_keys(&untested, &mut report.untested_keys);
         }
         report
+    }
+
+    /// Returns the keys of `segments` whose files have been missing for less than `delay`, and the time
+    /// until the first of those reaches it. Does no I/O.
+    pub fn find_awaited_keys(
+        &self,
+        version: VersionId,
+        segments: &RangeSet,
+        delay: Duration,
+    ) -> Option<(RangeSet, Duration)> {
+        let held = self.get_version(version)?;
+        let (mut runs, mut remaining_times) = (Vec::new(), Vec::new());
+        for copy in held.select_copies(segments) {
+            let health = copy.health.lock().clone();
+            if health.is_source_missing
+                && !copy.is_volatile.load(Ordering::Relaxed)
+                && let Some(remaining_time) = delay.checked_sub(copy.missing_since.get_elapsed())
+            {
+                let unserved = health.damaged_groups.union(copy.bound.get_absent_groups());
+                runs.extend(copy.list_keys_except(&unserved));
+                remaining_times.push(remaining_time);
+            }
+        }
+        Some((
+            runs.into_iter().collect(),
+            remaining_times.into_iter().min()?,
+        ))
     }
 
     /// Returns the groups of `segment` that none of the node's copies serves, if it has any copy.
@@ -305,6 +334,10 @@ impl HolderStore {
             let untested = (!health.is_source_missing).then(|| health.untested_groups.clone());
             return GroupStates {
                 missing,
+                unidentified: match copy.is_unidentified.load(Ordering::Relaxed) {
+                    true => list_groups(&copy.bound.extent),
+                    false => uncounted.clone(),
+                },
                 uncounted,
                 untested: untested.unwrap_or_default(),
                 absent,
@@ -314,6 +347,7 @@ impl HolderStore {
         let untested = (!absence.is_final()).then(|| groups.subtract(&absent));
         GroupStates {
             missing: groups.clone(),
+            unidentified: groups.clone(),
             uncounted: groups,
             untested: untested.unwrap_or_default(),
             absent,
@@ -354,6 +388,8 @@ struct GroupStates {
     missing: RangeSet,
     /// Those for which no copy counts.
     uncounted: RangeSet,
+    /// Those for which no copy on identified storage counts.
+    unidentified: RangeSet,
     /// Those for which some copy has no result.
     untested: RangeSet,
     /// Those outside every copy.
@@ -365,6 +401,7 @@ impl GroupStates {
         Self {
             missing: self.missing.intersect(&other.missing),
             uncounted: self.uncounted.intersect(&other.uncounted),
+            unidentified: self.unidentified.intersect(&other.unidentified),
             untested: self.untested.union(&other.untested),
             absent: self.absent.intersect(&other.absent),
         }
@@ -394,9 +431,14 @@ impl HeldSegment {
     }
 
     fn list_served_keys(&self) -> RangeSet {
-        let mut unserved = RangeSet::new();
-        self.append_keys(&self.list_unserved_groups(), &mut unserved);
-        RangeSet::from(SegmentKeys::new(self.bound.id, &self.bound.extent).keys).subtract(&unserved)
+        self.list_keys_except(&self.list_unserved_groups())
+    }
+
+    /// Returns the keys of the segment that are not those of `groups`.
+    pub(super) fn list_keys_except(&self, groups: &RangeSet) -> RangeSet {
+        let mut excluded = RangeSet::new();
+        self.append_keys(groups, &mut excluded);
+        RangeSet::from(SegmentKeys::new(self.bound.id, &self.bound.extent).keys).subtract(&excluded)
     }
 
     /// Appends the keys of `groups` to `keys`. All groups of a strided segment are one run of keys.

@@ -24,6 +24,7 @@ use super::file_names::EDGES_EXTENSION;
 use super::fragment::Fragment;
 use super::groups::get_covering_groups;
 use super::known_file::KnownFile;
+use super::missing_since::MissingSince;
 use super::open_file::{ModalReader, ReadMode, is_disk_error};
 use super::source_file::{Fingerprint, SourceFile, SourceReader};
 use super::stored_tree::{HashPage, StoredTree};
@@ -68,6 +69,9 @@ pub(super) struct HeldSegment {
     pub known_file: Mutex<Option<KnownFile>>,
     /// Whether a reboot would lose its file or its index.
     pub is_volatile: AtomicBool,
+    /// Whether the node cannot see what stores its file.
+    pub is_unidentified: AtomicBool,
+    pub missing_since: MissingSince,
     /// Whether the last scrub has found its file changed, and could not sync it.
     pub is_unsynced: AtomicBool,
     pub check_lock: CheckLock,
@@ -100,6 +104,8 @@ impl HeldSegment {
             health,
             known_file: Mutex::default(),
             is_volatile: AtomicBool::default(),
+            is_unidentified: AtomicBool::default(),
+            missing_since: MissingSince::default(),
             is_unsynced: AtomicBool::default(),
             check_lock: CheckLock::default(),
             failed_reads: Mutex::default(),

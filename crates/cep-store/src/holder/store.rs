@@ -34,18 +34,8 @@ use super::uncached_block::{BlockFile, CacheMiss, UncachedBlock};
 use super::version::{HeldVersion, read_index_if_readable};
 use crate::BlockSource;
 use crate::directory_lock::DirectoryLock;
-use crate::filesystem::DurabilityCache;
+use crate::filesystem::{Durability, DurabilityCache};
 use crate::io_error::IoContext;
-
-/// Which copies of a node count.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CountedCopies {
-    /// The data directory is volatile.
-    None,
-    Durable,
-    /// The operator has declared volatile storage as sufficient.
-    All,
-}
 
 /// The copy from which a block is read.
 pub struct BlockLocation {
@@ -66,7 +56,9 @@ pub struct HolderStore {
     pub(super) files: FileCache,
     pub(super) markers: Markers,
     pub(super) check_runner: CheckRunner,
-    pub(super) counted_copies: CountedCopies,
+    pub(super) directory_durability: Durability,
+    /// Whether the operator has declared volatile and unidentified storage as durable.
+    pub(super) trusts_storage: bool,
     versions: RwLock<BTreeMap<VersionId, Arc<HeldVersion>>>,
     /// The versions with publications that are not bound yet.
     pub(super) unbound_versions: Mutex<BTreeSet<VersionId>>,
@@ -116,11 +108,8 @@ impl HolderStore {
             versions.extend(version.map(|version| (id, Arc::new(version))));
         }
         let store = Self {
-            counted_copies: if directory.is_durable()? {
-                CountedCopies::Durable
-            } else {
-                CountedCopies::None
-            },
+            directory_durability: directory.examine_storage()?,
+            trusts_storage: false,
             directory,
             files: FileCache::new(open_file_limit),
             markers,

@@ -187,9 +187,10 @@ impl HeldVersion {
         copies.map(|(_, copy)| copy)
     }
 
-    /// A copy displaces the earlier ones that have no other groups, unless it is not
-    /// verified. A published file, which its owner may delete, displaces only copies that are
-    /// read from the same file, and not with edge groups in place of that file's groups.
+    /// A copy displaces the earlier ones of its kind that have no other groups, unless it is not
+    /// verified. So a published file outlasts a pinned copy, which repair may delete. A published
+    /// file, which its owner may delete, displaces only copies that are read from the same file, and
+    /// not with edge groups in place of that file's groups.
     fn add_binding(&mut self, number: u64, binding: Binding) {
         self.binding_numbers.insert(number);
         let trees_path: Arc<Path> = self.get_binding_path(number, TREES_EXTENSION).into();
@@ -207,14 +208,14 @@ impl HeldVersion {
             }
             let is_displaced = |earlier: &&Arc<HeldSegment>| {
                 let absent_groups = earlier.bound.get_absent_groups();
-                (is_pinned
-                    || !earlier.is_pinned()
-                        && earlier.bound.source.has_same_location(&bound.source)
-                        && earlier
-                            .bound
-                            .list_source_groups()
-                            .subtract(&bound.list_source_groups())
-                            .is_empty())
+                is_pinned == earlier.is_pinned()
+                    && (is_pinned
+                        || earlier.bound.source.has_same_location(&bound.source)
+                            && earlier
+                                .bound
+                                .list_source_groups()
+                                .subtract(&bound.list_source_groups())
+                                .is_empty())
                     && bound.get_absent_groups().subtract(absent_groups).is_empty()
             };
             let displaced = self.iter_copies(bound.id).filter(is_displaced);

@@ -1,6 +1,7 @@
 //! Which of a node's copies a reboot would lose. They are served, and count as no copy.
 //!
 //! A copy is volatile if its file is, or if the data directory is, which has its index and hashes.
+//! A file of a `cep mount` is treated alike, since it ends with the copies that it shows.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -11,14 +12,14 @@ use cep_layout::{RangeSet, VersionId};
 use super::error::HolderError;
 use super::groups::list_groups;
 use super::segment::HeldSegment;
-use super::store::{CountedCopies, HolderStore};
+use super::store::HolderStore;
 use super::version::HeldVersion;
-use crate::filesystem::DurabilityCache;
+use crate::filesystem::{Durability, DurabilityCache};
 
 impl HolderStore {
-    /// Makes every copy count, also one in memory.
+    /// Makes copies in memory or on unidentified storage count like those on a local disk.
     pub fn trust_volatile_storage(&mut self) {
-        self.counted_copies = CountedCopies::All;
+        self.trusts_storage = true;
         self.examine_all_mounts();
     }
 
@@ -31,11 +32,32 @@ impl HolderStore {
 
     /// Fails if a pinned copy in the data directory would not count.
     pub fn check_durable_directory(&self) -> Result<(), HolderError> {
-        match self.counted_copies {
-            CountedCopies::None => Err(HolderError::VolatileDirectory(
+        match self.apply_trust(self.directory_durability) {
+            Durability::Durable | Durability::Unidentified => Ok(()),
+            _ => Err(HolderError::VolatileDirectory(
                 self.directory.root().to_owned(),
             )),
-            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a pinned copy in the data directory would not justify the removal of another copy.
+    pub fn check_identified_directory(&self) -> Result<(), HolderError> {
+        self.check_durable_directory()?;
+        if self.apply_trust(self.directory_durability) == Durability::Durable {
+            return Ok(());
+        }
+        Err(HolderError::Invalid(format!(
+            "data directory {:?} is on a network or FUSE file system, which may be scratch space or \
+             the disk of the drained host; if it is neither, restart the node with \
+             `cep node --trust-volatile-storage`",
+            self.directory.root()
+        )))
+    }
+
+    fn apply_trust(&self, durability: Durability) -> Durability {
+        match self.trusts_storage && durability != Durability::CepMount {
+            true => Durability::Durable,
+            false => durability,
         }
     }
 
@@ -45,7 +67,7 @@ impl HolderStore {
         for (key, copy) in &version.segments {
             let earlier = previous.and_then(|previous| previous.segments.get(key));
             if earlier.is_none_or(|earlier| !Arc::ptr_eq(earlier, copy)) {
-                self.set_volatility(copy, |path| cache.is_mount_durable(path));
+                self.set_volatility(copy, |path| cache.examine_mount(path));
             }
         }
     }
@@ -57,22 +79,28 @@ impl HolderStore {
         copy: &HeldSegment,
         cache: &mut DurabilityCache,
     ) {
-        let is_durable = |path: &Path| {
-            let result = cache.is_durable(path);
-            result.unwrap_or_else(|_| cache.is_mount_durable(path))
+        let examine = |path: &Path| {
+            let result = cache.examine_file(path);
+            result.unwrap_or_else(|_| cache.examine_mount(path))
         };
-        if self.set_volatility(copy, is_durable) {
+        if self.set_volatility(copy, examine) {
             self.request_announcement(Some(version));
         }
     }
 
     /// Returns whether the value has changed.
-    fn set_volatility(&self, copy: &HeldSegment, is_durable: impl FnOnce(&Path) -> bool) -> bool {
-        let is_volatile = match self.counted_copies {
-            CountedCopies::None => true,
-            CountedCopies::Durable => !copy.is_pinned() && !is_durable(&copy.bound.source.path),
-            CountedCopies::All => false,
-        };
+    fn set_volatility(
+        &self,
+        copy: &HeldSegment,
+        examine: impl FnOnce(&Path) -> Durability,
+    ) -> bool {
+        let durability = self.apply_trust(match copy.is_pinned() {
+            true => self.directory_durability,
+            false => examine(&copy.bound.source.path),
+        });
+        let is_volatile =
+            durability.min(self.apply_trust(self.directory_durability)) < Durability::Unidentified;
+        (copy.is_unidentified).store(durability != Durability::Durable, Ordering::Relaxed);
         copy.is_volatile.swap(is_volatile, Ordering::Relaxed) != is_volatile
     }
 }

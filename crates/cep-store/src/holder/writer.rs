@@ -426,7 +426,8 @@ impl HolderWriter {
         })
     }
 
-    /// Durably binds `staged` to `info`, and starts to serve it.
+    /// Durably binds `staged` to `info`, and starts to serve it. Returns the binding if repair may
+    /// delete it.
     pub fn add_pinned_copies(
         &mut self,
         info: &VersionInfo,
@@ -438,6 +439,8 @@ impl HolderWriter {
         let segments = staged.list_segments();
         self.cancel_deletion(info.id, &segments);
         let mut version = self.prepare_version(info)?;
+        staged.is_repair =
+            staged.is_repair && !self.restores_protected_copy(&version, &segments)?;
         let (number, trees_path) = version.allocate_binding()?;
         let create_binding = |segments| Binding {
             version: info.clone(),
@@ -448,7 +451,7 @@ impl HolderWriter {
             .and_then(|segments| version.commit_binding(number, create_binding(segments)))
             .inspect_err(|_| version.remove_binding_files(number))?;
         self.store.set_version(info.id, Some(version));
-        Ok(Some(PinnedBinding { number, segments }))
+        Ok((staged.is_repair).then_some(PinnedBinding { number, segments }))
     }
 
     /// Stops serving `version`.

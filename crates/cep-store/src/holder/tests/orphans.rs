@@ -6,7 +6,7 @@ use cep_layout::NodeId;
 
 use super::*;
 
-struct LocalFetcher<'a>(&'a HolderStore);
+pub(super) struct LocalFetcher<'a>(pub &'a HolderStore);
 
 impl FetchBlocks for LocalFetcher<'_> {
     fn report_failed_proof(&mut self, _: NodeId, block: &BlockRequest) {

@@ -1,8 +1,9 @@
 //! When a node obeys the order to delete a surplus binding.
 
+use cep_layout::NodeId;
 use cep_messages::replication::RunId;
 
-use super::orphans::{pin_copy, pin_file};
+use super::orphans::{LocalFetcher, pin_copy, pin_file};
 use super::*;
 
 const PINNED_NUMBER: u64 = 2;
@@ -86,6 +87,8 @@ fn a_requested_copy_with_the_number_of_a_repair_copy_is_not_deleted() {
     for name in ["2.data", "2.trees", "2.mirror", "2.segments"] {
         fs::remove_file(fixture.get_version_path(name)).unwrap();
     }
+    // The node has also lost the published binding, so both numbers are used again.
+    fs::remove_file(fixture.get_version_path("1.segments")).unwrap();
     let mut fixture = fixture.restart();
     fs::write(&fixture.path, &fixture.content).unwrap();
     pin_file(&mut fixture, &sealed);
@@ -95,6 +98,68 @@ fn a_requested_copy_with_the_number_of_a_repair_copy_is_not_deleted() {
 
     assert_eq!(deleted_bytes.unwrap(), 0);
     assert!(fixture.get_version_path("2.data").exists());
+}
+
+/// Pins the segment for repair from `source`, and returns whether repair may delete that copy.
+fn restore_copy(fixture: &mut Fixture, source: &Fixture, sealed: &Sealed) -> bool {
+    let options = crate::holder::PinOptions {
+        sources: vec![NodeId(1)],
+        shared_segments: (0..1).into(),
+        is_repair: true,
+    };
+    let (records, create_fetcher) = (sealed.get_records(), || LocalFetcher(&source.store));
+    let staged = (fixture.store).stage_copies((), &records, &options, create_fetcher, &0.into());
+    let binding = (fixture.writer).add_pinned_copies(&sealed.version, staged.unwrap());
+    binding.unwrap().is_some()
+}
+
+#[test]
+fn a_published_file_outlasts_the_repair_copy_beside_it() {
+    let (mut fixture, sealed) = Fixture::create_sealed();
+    assert!(restore_copy(
+        &mut fixture,
+        &Fixture::create_sealed().0,
+        &sealed
+    ));
+    let mut fixture = fixture.restart();
+    fixture.writer.prepare_deletion(VERSION, (0..1).into(), RUN);
+
+    let deleted_bytes = fixture.writer.delete_binding(VERSION, PINNED_NUMBER, RUN);
+
+    assert_eq!(deleted_bytes.unwrap(), FILE_BYTES);
+    assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
+}
+
+#[test]
+fn a_restored_copy_keeps_its_protection() {
+    let (source, sealed) = Fixture::create_sealed();
+    for (pin_for_repair, is_deletable) in [(None, false), (Some(false), false), (Some(true), true)]
+    {
+        let mut fixture = Fixture::create_sealed().0;
+        let mut damaged_path = fixture.path.clone();
+        if let Some(is_repair) = pin_for_repair {
+            fixture = Fixture::new();
+            pin_copy(&mut fixture, &sealed, is_repair);
+            fs::remove_file(&fixture.path).unwrap();
+            damaged_path = fixture.get_version_path("2.data");
+        }
+        fs::write(damaged_path, vec![0; FILE_BYTES as usize]).unwrap();
+
+        assert_eq!(restore_copy(&mut fixture, &source, &sealed), is_deletable);
+
+        assert_eq!(fixture.restart().find_missing_bytes(&sealed), []);
+    }
+}
+
+#[test]
+fn an_intact_pinned_copy_is_not_downloaded_again() {
+    let (source, sealed) = Fixture::create_sealed();
+    let mut fixture = Fixture::new();
+    pin_file(&mut fixture, &sealed);
+
+    assert!(!restore_copy(&mut fixture, &source, &sealed));
+
+    assert!(!fixture.get_version_path("3.data").exists());
 }
 
 #[test]

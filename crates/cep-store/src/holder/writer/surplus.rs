@@ -6,15 +6,39 @@
 //! Only the node's own marker shows that repair has made a binding. The catalog knows it by its number,
 //! which the node reuses after a deletion or with an old disk.
 
+use std::collections::BTreeSet;
+
 use cep_layout::{RangeSet, VersionId};
 use cep_messages::replication::RunId;
 
 use super::{HolderWriter, PreparedDeletion};
 use crate::holder::error::HolderError;
 use crate::holder::file_names::REPAIR_EXTENSION;
-use crate::holder::version::HeldVersion;
+use crate::holder::version::{HeldVersion, list_bindings};
 
 impl HolderWriter {
+    /// Returns whether a new pinned copy of `segments` may take the place of one that repair must not
+    /// delete: a pinned copy without the marker, or a damaged published file.
+    pub(super) fn restores_protected_copy(
+        &self,
+        held: &HeldVersion,
+        segments: &RangeSet,
+    ) -> Result<bool, HolderError> {
+        let mut pinned_numbers = BTreeSet::new();
+        for copy in held.select_copies(segments) {
+            if copy.is_pinned() {
+                pinned_numbers.insert(copy.binding_number);
+            } else if !copy.health.lock().damaged_groups.is_empty() {
+                return Ok(true);
+            }
+        }
+        // A binding whose index is unreadable may have any segment.
+        let stored_numbers = list_bindings(&self.get_version_directory(held.info.id))?;
+        let unread_numbers = stored_numbers.difference(&held.binding_numbers);
+        let mut numbers = pinned_numbers.iter().chain(unread_numbers);
+        Ok(numbers.any(|&number| !held.get_binding_path(number, REPAIR_EXTENSION).exists()))
+    }
+
     /// Allows `run` to delete copies of `segments`, in place of any earlier run.
     pub fn prepare_deletion(&mut self, version: VersionId, segments: RangeSet, run: RunId) {
         self.prepared_deletion = Some(PreparedDeletion {
