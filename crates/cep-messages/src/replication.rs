@@ -262,7 +262,7 @@ pub struct CopyReport {
     pub unidentified_keys: RangeSet,
     /// The keys whose files have been missing for less than the repair delay, and the time until the
     /// first of those reaches it.
-    pub awaited: Option<(RangeSet, Duration)>,
+    pub awaited: Option<Box<(RangeSet, Duration)>>,
     /// The size of the pinned copies that the task has added.
     pub copied_bytes: u64,
     /// The sources that have not answered a pull of the task.
