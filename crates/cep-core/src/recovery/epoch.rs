@@ -15,7 +15,8 @@ const MAX_CLOCK_SECONDS: u64 = MAX_EPOCH_NUMBER / 2;
 pub struct EpochRecord {
     pub epoch: Epoch,
     pub members: BTreeMap<ReplicaId, Incarnation>,
-    /// The address of each member, as its own configuration had it.
+    /// The address of each replica: a member's from its own configuration, and any other from that of the
+    /// command. A record of scheduler format 5 has only those of the members.
     pub addresses: BTreeMap<ReplicaId, String>,
 }
 

@@ -25,6 +25,15 @@ use crate::Error;
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Returns the record of an epoch without members, with the addresses of the operator's sorted `replicas`.
+pub(super) fn create_record(replicas: &[SchedulerAddress]) -> EpochRecord {
+    let addresses = replicas.iter().map(|replica| replica.address.clone());
+    EpochRecord {
+        addresses: (0..).zip(addresses).collect(),
+        ..EpochRecord::default()
+    }
+}
+
 /// A starting replica to which a replica of a later epoch has connected.
 pub(super) struct JoiningReplica<'a> {
     pub id: ReplicaId,
@@ -36,7 +45,8 @@ impl JoiningReplica<'_> {
     /// Returns whether it may join the epoch of `record` through `sender`, which has stored `metadata`.
     ///
     /// A rebuild may have given its name to another machine, and `sender` may have an outdated
-    /// configuration. Two machines with one name would allow two majorities in the epoch.
+    /// configuration. Two machines with one name would allow two majorities in the epoch, so each name
+    /// has one address in it. An empty disk is no exception: it may be that of the former machine.
     pub fn is_admitted(
         &self,
         record: &EpochRecord,
@@ -45,11 +55,11 @@ impl JoiningReplica<'_> {
     ) -> bool {
         // The rules on moves choose between the addresses of one history.
         let resolve_address = |address| metadata.resolve_address(&self.address.name, address);
-        let has_member_address = (record.addresses.get(&self.id)).is_none_or(|address| {
+        let has_recorded_address = (record.addresses.get(&self.id)).is_none_or(|address| {
             resolve_address(address) == resolve_address(&self.address.address)
         });
         // A disk without a term has never served. An excluded replica may resolve a host name to a former machine.
-        self.stored_term == 0 || has_member_address && record.members.contains_key(&sender)
+        has_recorded_address && (self.stored_term == 0 || record.members.contains_key(&sender))
     }
 }
 
@@ -181,18 +191,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn replica_with_data_joins_only_through_a_member_and_at_a_known_address() {
+    fn replica_joins_only_at_its_recorded_address_and_with_data_only_through_a_member() {
+        let replicas = ["a=a:1", "b=member:1", "c=excluded:1"].map(|text| text.parse().unwrap());
         let record = EpochRecord {
             members: [(0, 7), (1, 8)].into(),
-            addresses: [(0, "a:1".into()), (1, "member:1".into())].into(),
-            ..EpochRecord::default()
+            ..create_record(&replicas)
         };
         let metadata = ClusterMetadata::default().plan_move("b", "member:1", "successor:1");
         for (id, address, stored_term, sender, expected) in [
             (1, "b=member:1", 5, 0, true),
             (1, "b=successor:1", 5, 0, true),
             (2, "c=excluded:1", 5, 0, true),
-            (1, "b=rebuilt:1", 0, 2, true),
+            (1, "b=member:1", 0, 2, true),
+            (1, "b=former:1", 0, 0, false),
+            (2, "c=former:1", 5, 0, false),
             (1, "b=former:1", 5, 0, false),
             (1, "b=member:1", 5, 2, false),
         ] {

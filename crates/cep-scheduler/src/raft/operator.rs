@@ -10,6 +10,7 @@ use cep_transport::{Config, Endpoint, Role, SchedulerAddress, get_unix_milliseco
 use futures_util::future::{join_all, select_all};
 
 use super::{
+    epoch::create_record,
     metadata::ClusterMetadata,
     network::{Hello, Request, Response, RpcConnection, RpcError},
 };
@@ -43,7 +44,7 @@ pub async fn start_epoch(
     );
     check_majority(members.len(), replicas.len())?;
     let endpoint = Endpoint::new(config)?;
-    let (mut record, mut connections) = (EpochRecord::default(), Vec::new());
+    let (mut record, mut connections) = (create_record(&replicas), Vec::new());
     let mut highest_term = after_epoch.saturating_mul(TERMS_PER_EPOCH);
     // A replica that is down must fail the command before any other has applied it.
     for (id, replica) in members {

@@ -5,12 +5,12 @@ use cep_messages::epoch::Epoch;
 use rand::prelude::*;
 
 use super::{Model, faults::get_index, machine::Machine, rules::Rule};
-use crate::raft::epoch::JoiningReplica;
+use crate::raft::epoch::{JoiningReplica, create_record};
 
 impl Model {
     /// Starts an epoch with the machines `members`. The command reaches the first `reached_count`.
     pub(super) fn start_epoch(&mut self, members: &[usize], reached_count: usize) {
-        let mut record = EpochRecord::default();
+        let mut record = create_record(&self.addresses);
         // A node's refusal makes the operator pass `--after-epoch`.
         let mut highest_term = self.peer_epoch.get_first_term();
         for machine in members.iter().map(|&index| &self.machines[index]) {

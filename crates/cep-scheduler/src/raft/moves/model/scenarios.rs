@@ -235,37 +235,75 @@ fn former_machines_that_run_after_a_rebuild_lose_no_entry() {
     });
 }
 
+/// What happens between a rebuild and the return of the former machine.
+#[derive(Clone, Copy)]
+enum Interlude {
+    Nothing,
+    RecoveryOfAll,
+    RecoveryWithoutNewMachine,
+    FormerDiskEmptied,
+}
+
 /// A rebuild gives replica 1 the new machine 3, and excludes replica 2. That one returns with its former
-/// configuration, and would elect itself with the former machine of replica 1. A second recovery
-/// may make it a member.
-#[test]
-fn excluded_replica_admits_no_former_machine() {
-    for is_member in [false, true] {
-        check_scenario(Rule::JoinOnlyIfAdmitted, Violation::LostEntry, |model| {
-            model.addresses[1].address = "3".into();
-            model.machines[1].is_abandoned = true;
-            model.machines[0].configured = model.addresses.clone();
-            (model.machines).push(Machine::new(1, model.addresses.clone()));
-            model.isolate_machines(&[0, 3]);
-            model.restart_in_new_epoch(Some(2));
-            model.peer_epoch = model.latest_epoch.epoch;
-            model.run_probes(&[0, 3]);
-            assert!(model.elect_and_commit(0));
-            model.cut_links.clear();
-            model.restart_machines(&[1, 2]);
-            model.connect_peer(0, 2);
-            if is_member {
+/// configuration, and would elect itself with the former machine of replica 1.
+fn check_return_of_former_machine(interlude: Interlude) {
+    check_scenario(Rule::JoinOnlyIfAdmitted, Violation::LostEntry, |model| {
+        model.addresses[1].address = "3".into();
+        model.machines[1].is_abandoned = true;
+        model.machines[0].configured = model.addresses.clone();
+        (model.machines).push(Machine::new(1, model.addresses.clone()));
+        model.isolate_machines(&[0, 3]);
+        model.restart_in_new_epoch(Some(2));
+        model.peer_epoch = model.latest_epoch.epoch;
+        model.run_probes(&[0, 3]);
+        assert!(model.elect_and_commit(0));
+        model.cut_links.clear();
+        if let Interlude::FormerDiskEmptied = interlude {
+            model.machines[1].replace_disk(Disk::default());
+        }
+        model.restart_machines(&[1, 2]);
+        model.connect_peer(0, 2);
+        match interlude {
+            Interlude::Nothing | Interlude::FormerDiskEmptied => {}
+            Interlude::RecoveryOfAll => {
                 model.start_epoch(&[0, 3, 2], 3);
-                model.peer_epoch = model.latest_epoch.epoch;
                 assert!(model.elect_and_commit(0));
             }
-            model.run_probes(&[2, 1]);
-            assert!(model.commit_command(0, None));
-            model.isolate_machines(&[0, 3]);
-            assert!(model.commit_command(0, None));
-            model.elect_and_commit(2);
-        });
-    }
+            Interlude::RecoveryWithoutNewMachine => {
+                model.machines[3].is_running = false;
+                model.start_epoch(&[0, 2], 2);
+                model.run_probes(&[0, 2]);
+                assert!(model.elect_and_commit(0));
+                model.restart_machines(&[1, 3]);
+                model.connect_peer(0, 1);
+                model.run_probes(&[3]);
+            }
+        }
+        model.peer_epoch = model.latest_epoch.epoch;
+        model.run_probes(&[2, 1]);
+        model.connect_peer(2, 1);
+        model.run_probes(&[1]);
+        assert!(model.commit_command(0, None));
+        model.isolate_machines(&[0, 3]);
+        assert!(model.commit_command(0, None));
+        model.elect_and_commit(2);
+    });
+}
+
+#[test]
+fn excluded_replica_admits_no_former_machine() {
+    check_return_of_former_machine(Interlude::Nothing);
+    check_return_of_former_machine(Interlude::RecoveryOfAll);
+}
+
+#[test]
+fn epoch_admits_no_former_machine_of_an_excluded_name() {
+    check_return_of_former_machine(Interlude::RecoveryWithoutNewMachine);
+}
+
+#[test]
+fn epoch_admits_no_emptied_former_machine() {
+    check_return_of_former_machine(Interlude::FormerDiskEmptied);
 }
 
 /// A rebuild from a backup starts no epoch. The former leader has a later term, and runs on.
