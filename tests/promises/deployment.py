@@ -10,6 +10,7 @@ import threading
 import time
 from pathlib import Path
 
+from harness.file_tree import unmount
 from harness.recorder import BINARY, Cluster, Host, run_shell, wait_until
 from records import Fault, RecordFile
 
@@ -118,6 +119,8 @@ class Deployment:
         return crashes + [f"{x.name} has a panic" for x in logs if b"panicked" in x.read_bytes()]
 
     def stop_file_servers(self) -> None:
+        for host in self.file_servers:
+            unmount(self.directory / host / "mount")
         for process in itertools.chain(*self.file_servers.values()):
             process.terminate()
             process.wait(30)

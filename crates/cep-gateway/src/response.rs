@@ -111,7 +111,7 @@ impl From<Error> for Rejection {
         match error {
             Error::Absent(_) => Self::new(StatusCode::NOT_FOUND, "NoSuchKey", error),
             Error::Alias(_) => Self::invalid(error),
-            Error::Failed(_) => {
+            Error::Unavailable(_) | Error::Failed(_) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "ServiceUnavailable", error)
             }
         }

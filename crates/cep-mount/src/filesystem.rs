@@ -49,7 +49,7 @@ fn convert_error(error: Error) -> Errno {
     match error {
         Error::Absent(_) => Errno::ENOENT,
         Error::Alias(_) => Errno::EINVAL,
-        Error::Failed(_) => Errno::EIO,
+        Error::Unavailable(_) | Error::Failed(_) => Errno::EIO,
     }
 }
 

@@ -4,9 +4,10 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use cep_peer::ClientError;
+use cep_session::ErrorKind;
 
-/// Why an operation has failed. Readers such as Zarr turn an absent file into fill values, so every
-/// conversion yields [`Self::Failed`] unless the absence is certain.
+/// Why an operation has failed. Readers such as Zarr turn an absent file into fill values, so a
+/// conversion yields [`Self::Absent`] only if the absence is certain.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// A sealed version has no such path, or no version was ever sealed with this name.
@@ -16,7 +17,11 @@ pub enum Error {
     /// come from two versions.
     #[error("{0}")]
     Alias(Arc<str>),
-    /// Anything else: lost bytes, a removed version, no leader or a rejected credential.
+    /// The operation may succeed later: its bytes are lost, there is no leader, or this process lacks
+    /// a resource.
+    #[error("{0}")]
+    Unavailable(Arc<str>),
+    /// Anything else: a removed version, other content, a denial or a rejected credential.
     #[error("{0}")]
     Failed(Arc<str>),
 }
@@ -24,6 +29,10 @@ pub enum Error {
 impl Error {
     pub fn absent(message: impl Display) -> Self {
         Self::Absent(message.to_string().into())
+    }
+
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::Unavailable(message.to_string().into())
     }
 
     pub fn failed(message: impl Display) -> Self {
@@ -35,13 +44,18 @@ impl From<ClientError> for Error {
     fn from(error: ClientError) -> Self {
         match error {
             ClientError::PathNotFound { .. } => Self::absent(error),
-            _ => Self::failed(error),
+            ClientError::Unavailable { .. } => Self::unavailable(error),
+            ClientError::IsDirectory { .. } => Self::failed(error),
+            ClientError::Failed(error) => error.into(),
         }
     }
 }
 
 impl From<cep_session::Error> for Error {
     fn from(error: cep_session::Error) -> Self {
-        Self::failed(error)
+        match error.kind() {
+            ErrorKind::Retry | ErrorKind::Unavailable => Self::unavailable(error),
+            _ => Self::failed(error),
+        }
     }
 }

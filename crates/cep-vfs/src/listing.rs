@@ -55,13 +55,14 @@ impl Namespace {
             }
             result => result,
         };
-        let page = Arc::new(page.inspect_err(|error| {
-            tracing::warn!(
-                "cannot list {:?} in {}: {error}",
-                directory.path,
-                version.name()
-            );
-        })?);
+        let page = match page {
+            Ok(page) => Arc::new(page),
+            Err(error) => {
+                let (path, name) = (&directory.path, version.name());
+                tracing::warn!("cannot list {path:?} in {name}: {error}");
+                return Err(version.classify_error(error.into()).await);
+            }
+        };
         let page = Page { page, start };
         self.pages.0.lock().put(key, page.clone());
         Ok(page)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::PathEntry;
-use cep_peer::Client;
+use cep_peer::{Client, ClientError};
 use cep_session::{ErrorKind, catalog};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -46,21 +46,32 @@ impl Namespace {
 
     /// Returns the sealed versions that the credential may read, in the order of their names.
     pub async fn list_versions(&self) -> Result<Vec<Arc<Version>>, Error> {
-        let summaries = self.client.list_versions().await?;
+        let summaries = (self.client.list_versions().await)
+            .inspect_err(|error| tracing::warn!("cannot list the versions: {error}"))?;
         let sealed = summaries.into_iter().filter_map(|summary| summary.sealed);
         let scheduler = self.client.get_scheduler();
         let readable = sealed.filter(|info| scheduler.check_access(info.id).is_ok());
         readable.map(|info| self.register_version(info)).collect()
     }
 
+    /// Returns whether a leader has answered this process recently.
+    pub fn has_leader(&self) -> bool {
+        self.client.get_scheduler().has_leader()
+    }
+
+    /// Returns the version `name` if this process has seen it, even if it may no longer be read.
+    pub fn get_known_version(&self, name: &str) -> Option<Arc<Version>> {
+        let name: VersionName = name.parse().ok()?;
+        self.versions.lock().get(&name).cloned()
+    }
+
     /// Returns the sealed version `name`. A version that once existed is never [`Error::Absent`].
     pub async fn find_version(&self, name: &str) -> Result<Arc<Version>, Error> {
-        let name: VersionName = name.parse().map_err(Error::absent)?;
-        let known = self.versions.lock().get(&name).cloned();
-        if let Some(version) = known {
+        if let Some(version) = self.get_known_version(name) {
             version.check().await?;
             return Ok(version);
         }
+        let name: VersionName = name.parse().map_err(Error::absent)?;
         let scheduler = self.client.get_scheduler();
         let lookup = async {
             catalog::resolve(
@@ -115,20 +126,15 @@ impl Namespace {
             return Ok(version.get_root());
         }
         let name = version.name();
-        match self
-            .client
-            .stat_cached(name, path)
-            .await
-            .map_err(Error::from)
-        {
-            Ok(entry) if entry.path != path => Err(Error::absent(format_args!(
+        match self.client.stat_cached(name, path).await {
+            Ok(entry) if entry.path == path => Ok(entry),
+            Ok(_) | Err(ClientError::PathNotFound { .. }) => Err(Error::absent(format_args!(
                 "version {name} has no file or directory {path:?}"
             ))),
-            Err(error @ Error::Failed(_)) => {
+            Err(error) => {
                 tracing::warn!("cannot look up {path:?} in {name}: {error}");
-                Err(error)
+                Err(version.classify_error(error).await)
             }
-            result => result,
         }
     }
 

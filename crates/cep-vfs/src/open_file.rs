@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cep_layout::RangeSet;
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio::time::timeout_at;
+use tokio::time::sleep_until;
 
 use crate::access_pattern::{AccessPattern, MAX_LEAD_BYTES, Prediction};
-use crate::fetch::{FetchTask, SharedFile};
+use crate::fetch::{Attempt, FetchTask, SharedFile};
 use crate::{Error, Version};
 
 /// The limit of the read-ahead tasks that one reader keeps running.
@@ -36,6 +37,10 @@ impl OpenFile {
         &self.file.version
     }
 
+    pub fn path(&self) -> &str {
+        &self.file.path
+    }
+
     pub fn length(&self) -> u64 {
         self.file.length
     }
@@ -43,8 +48,14 @@ impl OpenFile {
     /// Returns all bytes of `range` that lie within the file, in consecutive parts. They are held in
     /// memory, so `range` should have at most a few MiB. Cancel-safe.
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
-        self.read_with_prediction(range, |range| self.pattern.lock().record_read(range))
-            .await
+        let predict = |range: &Range<u64>| self.pattern.lock().record_read(range);
+        (self.read_with_prediction(range, Attempt::First, predict)).await
+    }
+
+    /// Like [`Self::read`], for a caller that waits for bytes after [`Error::Unavailable`]. It gives
+    /// their sources their full time, however recently another read of the file has failed.
+    pub async fn retry_read(&self, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
+        (self.read_with_prediction(range, Attempt::Retry, |_| None)).await
     }
 
     /// Like [`Self::read`], for a caller that will go on to read exactly the bytes up to `end`.
@@ -53,12 +64,13 @@ impl OpenFile {
             self.pattern.lock().record_read(range);
             (range.end < end).then(|| Prediction::from_range(range.end, MAX_LEAD_BYTES, end))
         };
-        self.read_with_prediction(range, predict).await
+        (self.read_with_prediction(range, Attempt::First, predict)).await
     }
 
     async fn read_with_prediction(
         &self,
         range: Range<u64>,
+        attempt: Attempt,
         predict: impl FnOnce(&Range<u64>) -> Option<Prediction>,
     ) -> Result<Vec<Bytes>, Error> {
         self.file.version.check().await?;
@@ -71,16 +83,22 @@ impl OpenFile {
         let mut _awaited_tasks;
         loop {
             let change = pin!(self.file.changed.notified());
-            let wait = self.file.collect_or_fetch(&mut missing, &mut parts)?;
+            let wait = self
+                .file
+                .collect_or_fetch(&mut missing, &mut parts, attempt)?;
             _awaited_tasks = wait.tasks;
             // The read-ahead starts second, so that this read does not queue behind it.
             if let Some(prediction) = prediction.take() {
                 self.retain_tasks(self.file.read_ahead(&prediction));
             }
-            match wait.deadline {
-                _ if missing.is_empty() => break,
-                Some(deadline) => drop(timeout_at(deadline, change).await),
-                None => change.await,
+            if missing.is_empty() {
+                break;
+            }
+            tokio::select! {
+                biased;
+                error = self.file.version.wait_for_refusal() => return Err(error),
+                () = change => {}
+                Some(()) = OptionFuture::from(wait.deadline.map(sleep_until)) => {}
             }
         }
         parts.sort_unstable_by_key(|(offset, _)| *offset);

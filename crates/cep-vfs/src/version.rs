@@ -1,26 +1,30 @@
 //! A version that this process has seen, and whether it may still be served.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, SystemTime};
 
 use cep_layout::{VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::PathEntry;
+use cep_peer::ClientError;
 use cep_session::{ErrorKind, SchedulerClient, catalog};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::file_sequence::FileSequence;
 
-/// The use of a version whose status is this old refreshes it in the background. A front end may
-/// let the kernel cache a result for this long.
+/// How often the status of a version that has been used is queried. A front end may let the kernel
+/// cache a result for this long.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// An older status is not used. With [`CHECK_INTERVAL`], it bounds the delay of an invalidation.
+/// The use of an older status first awaits a query, as after a pause of this process.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(6);
 /// The same for a failure, so that a version is readable soon after it has been sealed again.
 const MAX_FAILURE_AGE: Duration = Duration::from_millis(200);
-/// A leader that is silent for this long leaves the status as it is.
+/// How long a use waits for a query. The query continues, and its answer applies when it arrives.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limit of the unanswered queries of one version. They overlap behind a slow link.
+const MAX_QUERY_COUNT: usize = 4;
 /// The first of the derived modification times: 2000-01-01.
 const FIRST_MODIFICATION_TIME: Duration = Duration::from_secs(946_684_800);
 
@@ -30,14 +34,21 @@ pub struct Version {
     info: VersionInfo,
     pub(crate) file_sequence: Mutex<FileSequence>,
     scheduler: SchedulerClient,
-    status: Mutex<Status>,
-    refresh_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Notifies only when the version becomes valid or invalid.
+    status: watch::Sender<Status>,
+    refresh_lock: tokio::sync::Mutex<()>,
+    query_slots: Arc<Semaphore>,
+    /// The first use starts the periodic queries. A version that was only listed has nothing cached.
+    first_use: Once,
 }
 
 #[derive(Clone)]
 struct Status {
     /// The ID changes when the version is removed and sealed again.
     id: Result<VersionId, Error>,
+    /// When the query that `id` answers was sent.
+    queried_at: Instant,
+    /// When an answer has last arrived, or a use has stopped waiting for one.
     checked_at: Instant,
 }
 
@@ -46,14 +57,17 @@ impl Version {
         scheduler.bind_digest(&info);
         Self {
             index,
-            status: Mutex::new(Status {
+            status: watch::Sender::new(Status {
                 id: Ok(info.get_catalog_id()),
+                queried_at: Instant::now(),
                 checked_at: Instant::now(),
             }),
             info,
             file_sequence: Mutex::default(),
             scheduler,
-            refresh_lock: Arc::default(),
+            refresh_lock: tokio::sync::Mutex::default(),
+            query_slots: Arc::new(Semaphore::new(MAX_QUERY_COUNT)),
+            first_use: Once::new(),
         }
     }
 
@@ -90,51 +104,105 @@ impl Version {
     /// Returns the version's current ID, unless it was removed or this credential may no longer
     /// read it. Without a leader, the last answer holds.
     pub async fn check(self: &Arc<Self>) -> Result<VersionId, Error> {
-        let status = self.status.lock().clone();
-        if let Ok(id) = status.id {
-            self.scheduler.check_access(id)?;
-        }
-        let (now, max_age) = match status.id {
-            Ok(_) => (Instant::now(), MAX_STATUS_AGE),
-            Err(_) => (Instant::now(), MAX_FAILURE_AGE),
+        (self.first_use).call_once(|| drop(tokio::spawn(query_periodically(Arc::downgrade(self)))));
+        let mut status = self.status.borrow().clone();
+        let max_age = match status.id {
+            Ok(_) => MAX_STATUS_AGE,
+            Err(_) => MAX_FAILURE_AGE,
         };
-        if now >= status.checked_at + max_age {
+        if status.checked_at.elapsed() >= max_age {
             let _guard = self.refresh_lock.lock().await;
-            if self.status.lock().checked_at == status.checked_at {
+            if self.status.borrow().checked_at == status.checked_at {
                 self.refresh().await;
             }
-            return self.status.lock().id.clone();
+            status = self.status.borrow().clone();
         }
-        if now >= status.checked_at + CHECK_INTERVAL
-            && let Ok(guard) = self.refresh_lock.clone().try_lock_owned()
-        {
-            let version = self.clone();
-            tokio::spawn(async move {
-                version.refresh().await;
-                drop(guard);
-            });
+        let id = status.id?;
+        if let Err(error) = self.scheduler.check_access(id) {
+            self.record_answer(Instant::now(), Err(error.clone().into()));
+            return Err(error.into());
         }
-        status.id
+        Ok(id)
     }
 
-    /// Asks the leader for the version's status.
-    pub(crate) async fn refresh(&self) {
-        let resolve = catalog::resolve(&self.scheduler, self.name(), &[]);
-        let answer = match self.scheduler.is_connected() {
-            true => timeout(REFRESH_TIMEOUT, resolve).await.ok(),
-            false => None,
-        };
-        let mut status = self.status.lock();
-        status.checked_at = Instant::now();
-        match answer {
-            Some(Ok(resolution)) => status.id = Ok(resolution.version.get_catalog_id()),
-            Some(Err(error)) if error.kind() != ErrorKind::Retry => {
-                if status.id.is_ok() {
-                    tracing::warn!("cannot serve {} any more: {error}", self.name());
-                }
-                status.id = Err(error.into());
+    /// Returns the error of [`Self::check`] as soon as this process knows of one.
+    pub async fn wait_for_refusal(&self) -> Error {
+        let mut statuses = self.status.subscribe();
+        loop {
+            if let Err(error) = statuses.borrow_and_update().id.clone() {
+                return error;
             }
-            _ => {}
+            (statuses.changed().await).expect("the version has the sender");
+        }
+    }
+
+    /// Classifies the `error` of an operation on this version. A valid operation fails for good only
+    /// if the version's status says so.
+    pub(crate) async fn classify_error(self: &Arc<Self>, error: ClientError) -> Error {
+        let is_invalid =
+            matches!(&error, ClientError::Failed(error) if error.kind() == ErrorKind::Invalid);
+        match error.into() {
+            Error::Failed(message) if !is_invalid => {
+                self.refresh().await;
+                (self.check().await.err()).unwrap_or(Error::Unavailable(message))
+            }
+            error => error,
+        }
+    }
+
+    /// Asks the leader for the version's status, and waits up to [`REFRESH_TIMEOUT`] for it.
+    pub(crate) async fn refresh(self: &Arc<Self>) {
+        if let Some(query) = self.start_query() {
+            let _ = timeout(REFRESH_TIMEOUT, query).await;
+        }
+        self.status.send_if_modified(|status| {
+            status.checked_at = Instant::now();
+            false
+        });
+    }
+
+    fn start_query(self: &Arc<Self>) -> Option<tokio::task::JoinHandle<()>> {
+        let slot = self.query_slots.clone().try_acquire_owned().ok();
+        let slot = slot.filter(|_| self.scheduler.is_connected())?;
+        let (version, queried_at) = (self.clone(), Instant::now());
+        Some(tokio::spawn(async move {
+            match catalog::resolve(&version.scheduler, version.name(), &[]).await {
+                Err(error) if error.kind() == ErrorKind::Retry => {}
+                answer => {
+                    let id = answer.map(|resolution| resolution.version.get_catalog_id());
+                    version.record_answer(queried_at, id.map_err(Error::failed));
+                }
+            }
+            drop(slot);
+        }))
+    }
+
+    fn record_answer(&self, queried_at: Instant, id: Result<VersionId, Error>) {
+        self.status.send_if_modified(|status| {
+            if queried_at < status.queried_at {
+                return false;
+            }
+            if let (Ok(_), Err(error)) = (&status.id, &id) {
+                tracing::warn!("cannot serve {} any more: {error}", self.name());
+            }
+            let is_changed = status.id.is_ok() != id.is_ok();
+            *status = Status {
+                id,
+                queried_at,
+                checked_at: Instant::now(),
+            };
+            is_changed
+        });
+    }
+}
+
+/// Keeps the status of `version` current while it is idle too. A later outage would hide a change.
+async fn query_periodically(version: Weak<Version>) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        match version.upgrade() {
+            Some(version) => drop(version.start_query()),
+            None => return,
         }
     }
 }

@@ -7,13 +7,15 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 from harness.local_cluster import BINARY, Cluster
 
 MIB = 1 << 20
+EXIT_TIMEOUT_S = 60
 # Ignores the proxy variables of the environment.
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -26,13 +28,28 @@ class Server:
 
 
 @contextlib.contextmanager
-def start_server(config: Path, *arguments: object) -> Iterator[Server]:
-    command = [str(argument) for argument in (BINARY, *arguments, "--config", config)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+def start_server(config: Path, *arguments: object, prefix: Sequence[object] = (), log: IO[str] | None = None) -> Iterator[Server]:
+    """Runs `cep ARGUMENTS` behind the command `prefix`, with `log` as its stderr. A mount is unmounted at the end."""
+    command = [str(argument) for argument in (*prefix, BINARY, *arguments, "--config", config)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, text=True) as process:
+        info = {}
         try:
-            yield Server(process, json.loads(process.stdout.readline()))
+            info = json.loads(process.stdout.readline())
+            yield Server(process, info)
         finally:
+            if "mountpoint" in info:
+                unmount(Path(info["mountpoint"]))
             process.terminate()
+            try:
+                process.wait(EXIT_TIMEOUT_S)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                raise
+
+
+def unmount(mountpoint: Path) -> None:
+    """Detaches the mount at `mountpoint`, if there is one. A signal ends only its process."""
+    subprocess.run(["fusermount3", "-u", "-z", "-q", mountpoint], check=False)
 
 
 @contextlib.contextmanager

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use nix::errno::Errno;
+use nix::mount::{MntFlags, umount2};
 use nix::sys::signal::Signal;
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -91,7 +92,10 @@ fn run_server(
             byte_count += read_pattern(cluster, host, &interface, rng);
             cluster.sleep_randomly(rng, 0.0..0.5);
         }
-        process.send_signal(Signal::SIGTERM);
+        match mountpoint {
+            Some(mountpoint) => umount2(mountpoint, MntFlags::MNT_DETACH)?,
+            None => process.send_signal(Signal::SIGTERM),
+        }
         expected_status = 0;
     }
     wait_until(EXIT_TIMEOUT, || process.get_exit_status().is_some());

@@ -3,6 +3,7 @@
 //! A remembered loss fails a read only together with new evidence: the read's own direct pulls have
 //! failed, the leader names the same holders, and none of the failing ones answers a ping.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use cep_core::monitor::{HolderMonitor, SUSPICION_TIMEOUT, UnavailableReason};
@@ -79,6 +80,31 @@ fn get_loss_time(monitor: &HolderMonitor, now: Duration, source: &Source) -> Opt
 }
 
 impl ClientState {
+    /// See [`Client::are_holders_answering`](super::Client::are_holders_answering).
+    pub(super) async fn are_holders_answering(
+        &self,
+        version: &VersionName,
+        path: &str,
+        range: Range<u64>,
+    ) -> bool {
+        let Ok(Ok(location)) = timeout(PING_TIMEOUT, self.locations.find_one(version, path)).await
+        else {
+            return false;
+        };
+        let segments = location.segments.iter().filter(|segment| {
+            let mut runs = segment.record.extent.iter_runs(range.clone());
+            runs.next().is_some()
+        });
+        let replicas = Vec::from_iter(segments.map(|segment| &segment.replicas.sources));
+        let sources = replicas.iter().copied().flatten().unique();
+        join_all(sources.map(|&source| timeout(PING_TIMEOUT, self.pool.ping_holder(source)))).await;
+        self.pool.update_monitor(|monitor, _| {
+            let is_answering =
+                |source: &Source| source.holder.is_some_and(|node| !monitor.is_failing(node));
+            (replicas.iter()).all(|sources| sources.iter().any(is_answering))
+        })
+    }
+
     /// Remembers that the loss of `ranges` of `pending` was confirmed at `confirmed_at`.
     pub(super) fn record_loss(
         &self,

@@ -21,6 +21,7 @@ mod statistics;
 mod stream;
 mod transfer_guard;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -247,6 +248,17 @@ impl Client {
     ) -> Result<Option<Bytes>, ClientError> {
         let results = (self.0).read_many(version, vec![read], FailurePolicy::AbortWithoutFallback);
         results.await?.pop().transpose()
+    }
+
+    /// Returns whether each byte of `range` of `path` has a holder that answers this process. It
+    /// pings them, and returns within milliseconds. Without a location of `path` it returns false.
+    pub async fn are_holders_answering(
+        &self,
+        version: &VersionName,
+        path: &str,
+        range: Range<u64>,
+    ) -> bool {
+        self.0.are_holders_answering(version, path, range).await
     }
 
     /// Like [`Self::read`], and also returns the bytes of `optional` if they arrive no later.

@@ -39,6 +39,10 @@ enum Observation {
     Failed(cep_transport::Error),
 }
 
+fn is_credential_invalid(observation: &Observation) -> bool {
+    matches!(observation, Observation::Failed(error) if error.is_credential_invalid())
+}
+
 struct Discovery {
     addresses: Arc<ReplicaAddresses>,
     observations: Vec<Option<Observation>>,
@@ -46,6 +50,9 @@ struct Discovery {
     origin: Instant,
     /// Dropping it closes the links.
     tasks: JoinSet<()>,
+    /// The rejection of an expired or revoked credential, until a leader accepts the credential. It
+    /// outlasts an outage, and overrides a former leader that has yet to learn of it.
+    final_rejection: Option<Error>,
 }
 
 /// Starts the task. It ends when the last receiver is dropped.
@@ -61,6 +68,7 @@ pub(super) fn start_discovery(
         addresses,
         origin: Instant::now(),
         tasks: JoinSet::new(),
+        final_rejection: None,
     };
     tokio::spawn(discovery.run(ViewSender(sender), agent));
     receiver
@@ -143,7 +151,14 @@ impl Discovery {
             }
             Observation::Failed(_) => self.locator.handle_closed(now, index),
         }
+        let is_refusal = is_credential_invalid(&observation);
+        if matches!(&observation, Observation::Open(_, leadership) if leadership.is_serving) {
+            self.final_rejection = None;
+        }
         self.observations[index] = Some(observation);
+        if is_refusal && let Some(rejection) = self.find_rejection() {
+            self.final_rejection = Some(rejection);
+        }
     }
 
     fn get_leader(&self) -> Option<(&Arc<Link>, &Leadership)> {
@@ -157,6 +172,7 @@ impl Discovery {
     fn update_view(&self, view: &mut LeaderView) {
         view.leader = self
             .get_leader()
+            .filter(|_| self.final_rejection.is_none())
             .map(|(link, &Leadership { epoch, term, .. })| {
                 let is_same =
                     |old: &Arc<LeaderLink>| Arc::ptr_eq(&old.link, link) && old.term == term;
@@ -173,10 +189,9 @@ impl Discovery {
             .flatten()
             .filter_map(get_link)
             .collect();
-        view.rejection = self.find_rejection();
-        view.is_rejection_final = self.observations.iter().flatten().any(|observation| {
-            matches!(observation, Observation::Failed(error) if error.is_credential_invalid())
-        });
+        view.rejection = self.find_rejection().or(self.final_rejection.clone());
+        view.is_rejection_final = self.final_rejection.is_some()
+            || (self.observations.iter().flatten()).any(is_credential_invalid);
         view.description = self.describe_replicas();
     }
 

@@ -34,6 +34,8 @@ const IMMINENT_BYTES: u64 = 2 * MAX_LEAD_BYTES;
 /// How long reads wait for a fetch that has other bytes too, and delivers nothing. It adds to the
 /// time until a loss is reported.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// After such a timeout, the fetches of its file are not rounded for this long.
+const ALIGNMENT_BACKOFF: Duration = Duration::from_secs(60);
 /// A file has no new read-ahead for this long after one has failed.
 const READ_AHEAD_BACKOFF: Duration = Duration::from_secs(2);
 /// How long a failure also fails other reads of its bytes. The kernel repeats a failed read, and a
@@ -41,11 +43,25 @@ const READ_AHEAD_BACKOFF: Duration = Duration::from_secs(2);
 const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The last failed read of a file.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct RecentFailure {
     failed_at: Instant,
-    /// Whether it has followed another.
-    is_repeated: bool,
+    /// The last read that has failed after its full time: this one, or an earlier one.
+    cause: Arc<FailureCause>,
+}
+
+struct FailureCause {
+    failed_at: Instant,
+    message: String,
+    /// Whether some bytes of that read had no holder that answered.
+    was_unreachable: bool,
+}
+
+/// Whether a read follows its own failure.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Attempt {
+    First,
+    Retry,
 }
 
 /// A fetch runs while a reader holds this handle.
@@ -103,7 +119,7 @@ pub(crate) struct SharedFile {
     fetcher: Arc<Fetcher>,
     key: FileKey,
     pub version: Arc<Version>,
-    path: String,
+    pub path: String,
     pub length: u64,
     /// Locked before the cache.
     state: Mutex<FileState>,
@@ -129,6 +145,8 @@ struct FileState {
     next_fetch_id: u64,
     failures: Vec<Failure>,
     read_ahead_failed_at: Option<Instant>,
+    /// When a read has last stopped waiting for a fetch with other bytes.
+    delivery_timed_out_at: Option<Instant>,
 }
 
 struct Fetch {
@@ -200,6 +218,7 @@ impl SharedFile {
         self: &Arc<Self>,
         missing: &mut RangeSet,
         parts: &mut Vec<(u64, Bytes)>,
+        attempt: Attempt,
     ) -> Result<Wait, Error> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let read_end = missing.bounds().unwrap_or_default().end;
@@ -230,21 +249,24 @@ impl SharedFile {
             }
             is_aligned &= !failure.fetched.intersects(missing);
         }
+        let state = &mut *state;
         for fetch in &mut state.fetches {
             let imminent = fetch.list_imminent_ranges();
             if imminent.intersects(missing) {
                 match wait.add_fetch(fetch, missing, now) {
                     true => excluded = excluded.union(&imminent),
-                    false => is_aligned = false,
+                    false => state.delivery_timed_out_at = Some(now),
                 }
             }
         }
+        is_aligned &= attempt == Attempt::First
+            && (state.delivery_timed_out_at).is_none_or(|time| now >= time + ALIGNMENT_BACKOFF);
         let mut ranges = missing.subtract(&excluded);
         if !ranges.is_empty() {
             if is_aligned {
                 ranges = self.find_uncached(&ranges).subtract(&excluded);
             }
-            let _task = self.start_fetch(&mut state, ranges, false);
+            let _task = self.start_fetch(state, ranges, Some(attempt));
             let fetch = state.fetches.last_mut().expect("a fetch has just started");
             wait.add_fetch(fetch, missing, now);
         }
@@ -275,7 +297,7 @@ impl SharedFile {
             // The bytes that follow those in flight probably belong to the same fetch.
             let end = in_flight.find_next(start).unwrap_or(u64::MAX);
             let ranges = self.find_uncached(&prediction.batch).clip(start..end);
-            tasks.push(self.start_fetch(&mut state, ranges, true));
+            tasks.push(self.start_fetch(&mut state, ranges, None));
         }
         tasks
     }
@@ -289,12 +311,14 @@ impl SharedFile {
         (self.fetcher.cache.lock()).find_missing(self.key, &aligned.collect())
     }
 
+    /// Starts a demand fetch for `attempt`, or without one a read-ahead.
     fn start_fetch(
         self: &Arc<Self>,
         state: &mut FileState,
         ranges: RangeSet,
-        is_read_ahead: bool,
+        attempt: Option<Attempt>,
     ) -> FetchTask {
+        let is_read_ahead = attempt.is_none();
         let (file, id, remaining) = (self.clone(), state.next_fetch_id, ranges.clone());
         state.next_fetch_id += 1;
         let start = ranges.bounds().unwrap_or_default().start;
@@ -304,8 +328,15 @@ impl SharedFile {
         let task = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
             let result = match positions {
                 Some(positions) => file.transfer_ahead(id, &ranges, positions).await,
-                None => file.transfer_demand(id, &ranges).await,
+                None => {
+                    let is_retry = attempt == Some(Attempt::Retry);
+                    file.transfer_demand(id, &ranges, is_retry).await
+                }
             };
+            // A refusal by the version's status ends the waiting reads. Any other error may pass.
+            if let (Err(error), false) = (&result, is_read_ahead) {
+                file.version.classify_error(error.clone()).await;
+            }
             file.end_fetch(id, result);
         })));
         state.fetches.push(Fetch {
@@ -369,7 +400,7 @@ impl SharedFile {
                 state.failures.push(Failure {
                     fetched: fetch.remaining,
                     lost,
-                    error: Error::failed(error),
+                    error: Error::unavailable(error),
                     failed_at: Instant::now(),
                 });
             }

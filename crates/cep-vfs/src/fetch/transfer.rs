@@ -1,5 +1,6 @@
 //! Moves the bytes of a fetch from the cluster to the cache: in small reads, or as one stream.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{NamedPattern, Pattern, RangeSet};
@@ -10,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::limits::{MAX_PIECE_COUNT, MAX_WINDOW_BYTES, MIN_STREAM_BYTES};
-use super::{FAILURE_LIFETIME, RecentFailure, SharedFile};
+use super::{FAILURE_LIFETIME, FailureCause, RecentFailure, SharedFile};
 
 /// The limit of the unread bytes that one read-ahead puts into the cache.
 const MAX_UNREAD_BYTES: u64 = 8 << 20;
@@ -22,6 +23,10 @@ const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// no relay has sent this process a byte for [`RELAY_TIMEOUT`].
 const RECENT_FAILURE_AGE: Duration = Duration::from_secs(8);
 const RELAY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Such failures renew that time, but only for this long after a read has had its full time.
+const MAX_CAUSE_AGE: Duration = Duration::from_secs(30);
+/// How long such a read waits for a silent leader to locate its file.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a complete stream keeps relaying its window.
 const RELAY_DURATION: Duration = Duration::from_secs(2);
 
@@ -31,51 +36,83 @@ impl SharedFile {
         &self,
         id: u64,
         ranges: &RangeSet,
+        is_retry: bool,
     ) -> Result<(), ClientError> {
-        let previous = self.get_recent_failure();
-        let result = match previous {
-            Some(previous) => self.transfer_after_failure(id, ranges, previous).await,
+        let result = match self.get_recent_failure().filter(|_| !is_retry) {
             None => self.transfer_piece(id, ranges).await,
+            Some(previous) => match self.transfer_after_failure(id, ranges, &previous).await {
+                Some(result) => result,
+                None => {
+                    let error = Error::retry(format_args!(
+                        "no source answers, and an earlier read has failed: {}",
+                        previous.cause.message
+                    ));
+                    self.record_failure(Instant::now(), previous.cause);
+                    return Err(error.into());
+                }
+            },
         };
-        if result.is_err() {
-            let mut failures = self.fetcher.recent_failures.lock();
-            failures.retain(|_, failure| failure.failed_at.elapsed() < RECENT_FAILURE_AGE);
-            let (failed_at, is_repeated) = (Instant::now(), previous.is_some());
-            failures.insert(
-                self.key,
-                RecentFailure {
-                    failed_at,
-                    is_repeated,
-                },
-            );
+        if let Err(error) = &result {
+            let is_unreachable = !self.are_holders_answering(ranges).await;
+            let cause = FailureCause {
+                failed_at: Instant::now(),
+                message: error.to_string(),
+                was_unreachable: is_unreachable,
+            };
+            self.record_failure(cause.failed_at, Arc::new(cause));
         }
         result
     }
 
-    pub(super) fn get_recent_failure(&self) -> Option<RecentFailure> {
-        let failure = self.fetcher.recent_failures.lock().get(&self.key).copied();
-        failure.filter(|failure| failure.failed_at.elapsed() < RECENT_FAILURE_AGE)
+    fn record_failure(&self, failed_at: Instant, cause: Arc<FailureCause>) {
+        let mut failures = self.fetcher.recent_failures.lock();
+        failures.retain(|_, failure| failure.failed_at.elapsed() < RECENT_FAILURE_AGE);
+        failures.insert(self.key, RecentFailure { failed_at, cause });
     }
 
-    /// Like [`Self::transfer_piece`], but does not wait for the report of a loss. HDF5 and the NetCDF
-    /// library ignore some errors, and their next read must not take as long again.
+    pub(super) fn get_recent_failure(&self) -> Option<RecentFailure> {
+        let failure = self.fetcher.recent_failures.lock().get(&self.key).cloned();
+        failure.filter(|failure| {
+            failure.failed_at.elapsed() < RECENT_FAILURE_AGE
+                && failure.cause.failed_at.elapsed() < MAX_CAUSE_AGE
+        })
+    }
+
+    async fn are_holders_answering(&self, ranges: &RangeSet) -> bool {
+        let (client, bounds) = (&self.fetcher.client, ranges.bounds().unwrap_or_default());
+        (client.are_holders_answering(self.version.name(), &self.path, bounds)).await
+    }
+
+    /// Like [`Self::transfer_piece`], but returns `None` and does not wait for the report of a loss.
+    /// HDF5 and the NetCDF library ignore some errors, and their next read must not take as long again.
     async fn transfer_after_failure(
         &self,
         id: u64,
         ranges: &RangeSet,
-        previous: RecentFailure,
-    ) -> Result<(), ClientError> {
-        let (client, patterns) = (&self.fetcher.client, convert_to_patterns(ranges)?);
-        if let Some(packed) = client
-            .try_read(self.version.name(), Read::patterns(&self.path, patterns))
-            .await?
+        previous: &RecentFailure,
+    ) -> Option<Result<(), ClientError>> {
+        let (client, name) = (&self.fetcher.client, self.version.name());
+        if timeout(LOOKUP_TIMEOUT, client.stat_cached(name, &self.path))
+            .await
+            .is_err()
+            && !client.get_scheduler().has_leader()
         {
-            self.store_bytes(id, ranges, packed);
-            return Ok(());
+            return None;
+        }
+        let read_directly = async {
+            let read = Read::patterns(&self.path, convert_to_patterns(ranges)?);
+            client.try_read(name, read).await
+        };
+        if let Some(result) = read_directly.await.transpose() {
+            return Some(result.map(|packed| self.store_bytes(id, ranges, packed)));
+        }
+        // A holder that has returned may be too slow for a direct read.
+        if previous.cause.was_unreachable && self.are_holders_answering(ranges).await {
+            return Some(self.transfer_piece(id, ranges).await);
         }
         // The previous read may have just waited for relays.
-        let awaits_relays =
-            !previous.is_repeated || previous.failed_at.elapsed() >= FAILURE_LIFETIME;
+        let is_repeated = previous.failed_at != previous.cause.failed_at;
+        let awaits_relays = !is_repeated || previous.failed_at.elapsed() >= FAILURE_LIFETIME;
         let wait_for_silence = async {
             let (mut previous_bytes, mut received_at) = (0, Instant::now());
             while awaits_relays
@@ -90,8 +127,8 @@ impl SharedFile {
             }
         };
         tokio::select! {
-            result = self.transfer_piece(id, ranges) => result,
-            () = wait_for_silence => Err(Error::retry("an earlier read has failed, and no source answers this one").into()),
+            result = self.transfer_piece(id, ranges) => Some(result),
+            () = wait_for_silence => None,
         }
     }
 
