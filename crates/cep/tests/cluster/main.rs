@@ -28,6 +28,7 @@ mod publication_model;
 mod range_server;
 mod ranks;
 mod real_data;
+mod repeated_calls;
 mod reruns;
 mod revocation;
 mod rust_client;
