@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use cep_layout::{LayoutError, VersionName, trim_path};
+use cep_layout::{LayoutError, VersionName};
 use cep_messages::catalog::PathEntry;
 use cep_peer::{Error, SchedulerClient, catalog};
 use glob::{MatchOptions, Pattern, PatternError};
@@ -75,7 +75,9 @@ pub async fn match_glob(
     version: &VersionName,
     glob: &str,
 ) -> Result<Option<Vec<PathEntry>>, Error> {
-    let path = trim_path(glob);
+    // The entries of a listing have this form, and are matched after the length of their directory.
+    let components = glob.split('/').filter(|name| !matches!(*name, "" | "."));
+    let path = &Vec::from_iter(components).join("/");
     let Some(wildcard_index) = path.find(WILDCARDS) else {
         return Ok(None);
     };
@@ -127,7 +129,31 @@ pub async fn match_glob(
 
 /// In a [`Pattern`], the star of `*.nc` can be empty and so match the hidden name `.nc`. That of a shell cannot.
 fn compile_glob(glob: &str) -> Result<Pattern, PatternError> {
-    Pattern::new(&format!("/{glob}").replace("/*.", "/?*.")[1..])
+    Pattern::new(&format!("/{}", convert_brackets(glob)?).replace("/*.", "/?*.")[1..])
+}
+
+/// A [`Pattern`] takes the `^` of `[^a]`, and the class in `[[:digit:]]`, for plain members of the set.
+fn convert_brackets(glob: &str) -> Result<String, PatternError> {
+    let (mut converted, mut rest) = (String::new(), glob);
+    while let Some((before, set)) = rest.split_once('[') {
+        let members = set.strip_prefix(['!', '^']);
+        converted.extend([before, if members.is_some() { "[!" } else { "[" }]);
+        let members = members.unwrap_or(set);
+        // A leading bracket is a member.
+        let end = (members.char_indices().skip(1)).find(|&(_, character)| character == ']');
+        let (members, after) = members.split_at(end.map_or(members.len(), |(index, _)| index));
+        let is_class =
+            |delimiter| members.ends_with(delimiter) && members.contains(&format!("[{delimiter}"));
+        if [':', '=', '.'].into_iter().any(is_class) {
+            return Err(PatternError {
+                pos: converted.len(),
+                msg: "classes such as [[:digit:]] are not supported; use a range such as [0-9]",
+            });
+        }
+        converted += members;
+        rest = after;
+    }
+    Ok(converted + rest)
 }
 
 /// Selects those of the sorted `entries`, or of their ancestors, whose paths match `pattern` after
@@ -177,6 +203,27 @@ mod tests {
                 .unwrap()
                 .matches_with(name, MATCH_OPTIONS);
             assert_eq!(is_match, expected, "{glob} and {name}");
+        }
+    }
+
+    #[test]
+    fn sets_are_negated_as_in_a_shell_and_classes_are_refused() {
+        for (glob, expected) in [
+            ("[^a]", "b^[]"),
+            ("[!a]", "b^[]"),
+            ("[a^]", "a^"),
+            ("[[^]", "^["),
+            ("[^]a]", "b^["),
+            ("[!^]", "ab[]"),
+        ] {
+            let pattern = compile_glob(glob).unwrap();
+            let matches = "ab^[]"
+                .chars()
+                .filter(|name| pattern.matches(&name.to_string()));
+            assert_eq!(String::from_iter(matches), expected, "{glob}");
+        }
+        for glob in ["[[:digit:]].nc", "[a[:upper:]]", "[^[=a=]]", "[a", "[^"] {
+            assert!(compile_glob(glob).is_err(), "{glob}");
         }
     }
 }

@@ -77,6 +77,16 @@ fn get_takes_urls_and_globs() {
         ),
         ("ocean@v1 d/*.nc --output one", "one/d/b.nc", "d/b.nc"),
         ("ocean@v1 d/*.nc --output one", "one/d/b.nc", "d/b.nc"),
+        (
+            "ocean@v1 /./d//b*.nc --output slashes",
+            "slashes/d/b.nc",
+            "d/b.nc",
+        ),
+        (
+            "ocean@v1 a[^1].nc --range 0:2 --output negated",
+            "negated",
+            "a2",
+        ),
         ("ocean@v1 d/*.nc --range 2:1 --output byte", "byte", "b"),
         (
             "cep://ocean@v1/a?.nc --range 0:2 --output packed",
