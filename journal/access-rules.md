@@ -1,5 +1,7 @@
 # Access rules and the log of changes
 
+The table of version IDs that this entry describes was later replaced; see [Rules by dataset name](rules-by-name.md).
+
 **Problem.** Every credential read everything, and in a trial one group's publisher removed another group's version without a trace. A pull names only
 a version ID, and holders, caches, stages, relays and agents all answer pulls, also while no scheduler runs. Unrestricted datasets must not pay for the rules.
 

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use cep_layout::VersionId;
+use cep_layout::VersionName;
 use cep_peer::internal::Pool;
 use cep_session::{Error, SchedulerClient};
 use cep_transport::{Config, Endpoint};
@@ -71,9 +71,9 @@ impl Credential {
     }
 
     /// Returns whether its tasks may get bytes of `version` now.
-    pub fn may_read(&self, version: VersionId) -> bool {
+    pub fn may_read(&self, version: &VersionName) -> bool {
         let endpoint = self.client.endpoint();
-        (endpoint.grants().get_known()).permits_read(endpoint.identity(), version)
+        (endpoint.grants().get_known()).permits_read(endpoint.identity(), version.get_dataset())
     }
 
     /// Returns once any leader has accepted the credential.

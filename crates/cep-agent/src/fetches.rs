@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use cep_layout::{RangeSet, SegmentId, VersionId};
+use cep_layout::{RangeSet, SegmentId};
 use cep_peer::internal::{FetchCounts, FetchRefusal};
 use cep_transport::RateLimiter;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::cache::Block;
+use crate::cache::{Block, VersionKey};
 
 pub(crate) type FetchResult = (Result<Arc<Block>, FetchRefusal>, FetchCounts);
 
@@ -20,7 +20,7 @@ type RunningFetch = (RangeSet, SharedFetch);
 
 /// The running fetches. Together they get the part of the host's download limit that one receiver has.
 pub(crate) struct Fetches {
-    pub(crate) by_segment: Mutex<FxHashMap<(VersionId, SegmentId), Vec<RunningFetch>>>,
+    pub(crate) by_segment: Mutex<FxHashMap<(VersionKey, SegmentId), Vec<RunningFetch>>>,
     pub(crate) limiter: RateLimiter,
 }
 

@@ -20,7 +20,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-use crate::cache::{Block, collect_contents};
+use crate::cache::{Block, VersionKey, collect_contents};
 use crate::credentials::Credential;
 use crate::fetches::{FetchResult, SharedFetch};
 
@@ -63,11 +63,15 @@ pub(crate) async fn serve_reads(
     }
 }
 
+fn get_version_key(request: &ReadRequest) -> VersionKey {
+    VersionKey::new(request.version, &request.name)
+}
+
 async fn read_block(credential: &Arc<Credential>, request: ReadRequest) -> (ReadReply, Bytes) {
     (credential.host.read_versions).record_read(request.catalog_id, request.version);
     let (request, mut counts) = (Arc::new(request), FetchCounts::default());
     let offsets = Tree::new(&request.segment.extent).get_offsets(&request.leaves);
-    let may_read = || credential.may_read(request.version);
+    let may_read = || credential.may_read(&request.name);
     let blocks = match get_leaves(&offsets) == request.leaves && may_read() {
         true => collect_blocks(credential, &request, &mut counts).await,
         false => Err(FetchRefusal::Exhausted),
@@ -102,18 +106,21 @@ async fn collect_blocks(
     request: &Arc<ReadRequest>,
     counts: &mut FetchCounts,
 ) -> Result<Vec<Arc<Block>>, FetchRefusal> {
-    let (host, key) = (&credential.host, (request.version, request.segment.id));
+    let (host, key) = (
+        &credential.host,
+        (get_version_key(request), request.segment.id),
+    );
     let find_missing = |blocks: &[Arc<Block>]| {
         request
             .leaves
             .subtract(&blocks.iter().flat_map(|block| block.leaves()).collect())
     };
     let (mut blocks, mut fetches, mut has_own_fetch);
-    blocks = (host.cache).find_blocks(request.version, &request.segment, &request.leaves);
+    blocks = (host.cache).find_blocks(get_version_key(request), &request.segment, &request.leaves);
     if blocks.iter().any(|block| block.get_content().is_none()) {
         let (cache, request) = (host.cache.clone(), request.clone());
         blocks = run_blocking(move || {
-            cache.load_blocks(request.version, &request.segment, &request.leaves)
+            cache.load_blocks(get_version_key(&request), &request.segment, &request.leaves)
         })
         .await;
     }
@@ -123,7 +130,11 @@ async fn collect_blocks(
     {
         // A fetch leaves this table only after its block is in the cache.
         let mut running = host.fetches.by_segment.lock();
-        blocks.extend((host.cache).find_blocks(request.version, &request.segment, &request.leaves));
+        blocks.extend((host.cache).find_blocks(
+            get_version_key(request),
+            &request.segment,
+            &request.leaves,
+        ));
         blocks.retain(|block| block.get_content().is_some());
         let mut missing = find_missing(&blocks);
         if missing.is_empty() {
@@ -167,7 +178,7 @@ fn start_fetch(
         let result = fetch_block(&credential, &request, &leaves).await;
         let (mut running, key) = (
             credential.host.fetches.by_segment.lock(),
-            (request.version, request.segment.id),
+            (get_version_key(&request), request.segment.id),
         );
         let fetches = running.entry(key).or_default();
         fetches.retain(|(other, _)| *other != leaves);
@@ -221,7 +232,13 @@ async fn fetch_block(
         else {
             continue;
         };
-        match (credential.host.cache).insert_block(version, record, leaves, &served.payload, None) {
+        match (credential.host.cache).insert_block(
+            get_version_key(request),
+            record,
+            leaves,
+            &served.payload,
+            None,
+        ) {
             Ok(block) => {
                 fetch.record_delivery(source);
                 pool.report_verified_block(source);

@@ -9,12 +9,12 @@ mod format_5;
 use cep_layout::PeerId;
 use cep_messages::access::GrantRevision;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
-use cep_messages::log::{Applied, Author, Change, Command, CommandResult, RequestCommand};
+use cep_messages::log::{Applied, Change, Command, CommandResult, RequestCommand};
 use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
-use crate::access::{AccessState, describe_change};
+use crate::access::{AccessState, ChangeContext, describe_change};
 use crate::catalog::Catalog;
 use crate::nodes::NodeTable;
 use crate::operations::OperationTable;
@@ -39,6 +39,7 @@ pub struct ClusterState {
 impl ClusterState {
     /// Applies the entry at `log_index`. The result depends only on the state and the arguments.
     pub fn apply(&mut self, log_index: u64, command: Command) -> CommandResult {
+        let is_format_5 = matches!(command, Command::AuthoredV5 { .. });
         match command {
             Command::Catalog(command) => {
                 if let CatalogCommand::StartDrain(node) = command
@@ -94,12 +95,23 @@ impl ClusterState {
                 time,
                 epoch_number,
                 change,
+            }
+            | Command::AuthoredV5 {
+                author,
+                time,
+                epoch_number,
+                change,
             } => {
                 // Within an epoch, `time` orders a change after those that a restore without `cep recover` has undone.
                 let min_revision =
                     GrantRevision::from(epoch_number) << 64 | GrantRevision::from(time);
                 let action = describe_change(&self.catalog, &change);
-                let applied = self.apply_change(log_index, &author, min_revision, change)?;
+                let context = ChangeContext {
+                    author: &author,
+                    min_revision,
+                    is_format_5,
+                };
+                let applied = self.apply_change(log_index, &context, change)?;
                 if let Some(action) = action {
                     self.access.log.append_entry(time, &author.name, action);
                 }
@@ -127,16 +139,15 @@ impl ClusterState {
     fn apply_change(
         &mut self,
         log_index: u64,
-        author: &Author,
-        min_revision: GrantRevision,
+        context: &ChangeContext,
         change: Change,
     ) -> CommandResult {
         match change {
             Change::Catalog(command) => {
-                let effect = (self.access).authorize_command(&self.catalog, author, &command)?;
+                let effect = (self.access).authorize_command(&self.catalog, context, &command)?;
                 let applied = self.apply(log_index, Command::Catalog(command))?;
                 if let Some(effect) = effect {
-                    (self.access).record_command(&self.catalog, author, min_revision, effect);
+                    self.access.record_command(context, effect);
                 }
                 Ok(applied)
             }
@@ -145,19 +156,17 @@ impl ClusterState {
                 settings,
                 access,
             } => (self.access)
-                .change_dataset(
-                    &mut self.catalog,
-                    (author, min_revision),
-                    dataset,
-                    settings,
-                    access,
-                )
+                .change_dataset(&mut self.catalog, context, dataset, settings, access)
                 .map(|reply| Applied::Catalog(Box::new(reply))),
             Change::ForgetNode(node) => self.apply(log_index, Command::ForgetNode(node)),
             Change::RevokeCredentials { name, time } => {
                 self.apply(log_index, Command::RevokeCredentials { name, time })
             }
             Change::IssueCredential { .. } => Ok(Applied::Done),
+            Change::AdoptGrant(grant) => {
+                self.access.adopt_grant(context, &grant);
+                Ok(Applied::Done)
+            }
         }
     }
 

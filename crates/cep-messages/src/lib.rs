@@ -17,6 +17,7 @@ pub mod publication;
 pub mod published_files;
 pub mod pull;
 pub mod raft;
+pub mod removals;
 pub mod repair;
 pub mod replication;
 pub mod revocation;

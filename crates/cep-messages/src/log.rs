@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cep_layout::{NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::access::{AccessChange, GrantRevision};
+use crate::access::{AccessChange, Grant, GrantRevision};
 use crate::call_error::CallError;
 use crate::catalog::{CatalogCommand, CatalogReply};
 use crate::operation::OperationId;
@@ -50,12 +50,10 @@ pub enum Command {
         age: LeaderAge,
         command: RequestCommand,
     },
-    /// Applies and logs `change`, if the access rules permit it to `author`. The variants that do the same
-    /// without an author are those of earlier logs.
-    Authored {
+    /// [`Self::Authored`] as logs of format 5 have it, with the access rules of that format.
+    AuthoredV5 {
         author: Author,
         time: UnixMilliseconds,
-        /// The number of the leader's epoch.
         epoch_number: u64,
         change: Change,
     },
@@ -68,6 +66,15 @@ pub enum Command {
         is_final: bool,
         command: Box<Command>,
     },
+    /// Applies and logs `change`, if the access rules permit it to `author`. The variants that do the same
+    /// without an author are those of earlier logs.
+    Authored {
+        author: Author,
+        time: UnixMilliseconds,
+        /// The number of the leader's epoch.
+        epoch_number: u64,
+        change: Change,
+    },
 }
 
 impl Command {
@@ -76,6 +83,14 @@ impl Command {
         match self {
             Self::Once { command, .. } => command,
             command => command,
+        }
+    }
+
+    /// Returns the change that it applies for an author, if any.
+    pub fn get_change(&self) -> Option<&Change> {
+        match self.get_inner() {
+            Self::Authored { change, .. } | Self::AuthoredV5 { change, .. } => Some(change),
+            _ => None,
         }
     }
 }
@@ -108,6 +123,8 @@ pub enum Change {
         name: String,
         role: String,
     },
+    /// Takes the later fields of a grant that a scheduler had signed before a restore.
+    AdoptGrant(Grant),
 }
 
 /// A change to the request table. `owner` is the name in the caller's credential.

@@ -11,7 +11,7 @@ use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
-use crate::access::SignedGrants;
+use crate::access::GrantList;
 use crate::cache::Site;
 use crate::dispatch::Rank;
 use crate::share::Share;
@@ -217,8 +217,8 @@ pub enum ToSource {
     Cancel {
         id: u64,
     },
-    /// Answers a [`FromSource::Grants`] with a later table.
-    Grants(Box<SignedGrants>),
+    /// Answers a [`FromSource::Grants`] with later grants of that dataset.
+    Grants(GrantList),
 }
 
 /// From a source to a receiver.
@@ -257,9 +257,9 @@ pub enum FromSource {
     RenewLease,
     /// Refuses all pending pulls. The source closes the connection, since it has too many.
     Evicted,
-    /// The table by which the source refuses pulls, once for each revision. It answers those with
+    /// The grants by which the source refuses pulls of one dataset, once for each change. It answers those with
     /// [`Absence::Unready`], since either end may have yet to learn of a change.
-    Grants(Box<SignedGrants>),
+    Grants(GrantList),
 }
 
 /// A source's answer to a probe, or to a ping.

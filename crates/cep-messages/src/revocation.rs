@@ -60,6 +60,17 @@ impl Revocations {
         is_new
     }
 
+    /// Returns the entries that this list has gained or raised since it was `previous`.
+    pub fn list_changes(&self, previous: &Self) -> Self {
+        let mut earlier = previous.0.iter().peekable();
+        let changed = self.0.iter().filter(|&(name, time)| {
+            let entry = earlier.next_if(|&(other, _)| other == name);
+            entry.is_none_or(|(_, other)| other != time)
+        });
+        let entries = changed.map(|(name, &time)| (name.clone(), time));
+        Self(Arc::new(entries.collect()))
+    }
+
     /// Adds the entries of `other`. Returns whether any was new.
     pub fn merge(&mut self, other: &Self) -> bool {
         let entries = other.0.iter();

@@ -13,7 +13,7 @@ use std::time::Duration;
 use cep_layout::{Location, NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::access::SignedGrants;
+use crate::access::GrantList;
 use crate::admin::{AdminCall, AdminReply};
 use crate::cache::{CacheCommand, CacheReport};
 pub use crate::call_error::CallError;
@@ -23,6 +23,7 @@ use crate::epoch::Epoch;
 use crate::holdings_table::HoldingsTable;
 use crate::liveness::{ListChunk, LivenessQuery, LivenessReply, NodeHeartbeat};
 use crate::operation::Attempt;
+use crate::removals::RemovalChecksums;
 use crate::revocation::Revocations;
 use crate::share::{JobName, Share};
 
@@ -68,6 +69,9 @@ pub enum ToScheduler {
     Close(SessionKey),
     /// The sender has seen this epoch, which does not accept the replica's, and closes the connection.
     RefuseEpoch(Epoch),
+    /// Answers a leader's whole table with the grants that it lacks, as after a restore. The leader adopts
+    /// their later fields, and sends its own grant in place of an outdated one.
+    OfferGrants(GrantList),
 }
 
 /// A message from a scheduler to a peer or command.
@@ -89,16 +93,18 @@ pub enum FromScheduler {
         version: VersionId,
         requested_at: Duration,
     },
-    /// Every revocation that the replica knows, on connecting and at each change.
+    /// The revocations that the replica knows, and that are new on this connection.
     Revocations(Revocations),
     /// From the leader, on connecting and at each change, unless it is empty.
     NodeAddresses(NodeAddresses),
-    /// On connecting and at each change, and before any reply that depends on that change. The table
-    /// `is_complete` if the replica has served as the leader on this connection.
+    /// The grants that are new on this connection. They precede any reply that follows their change.
     Grants {
-        grants: Box<SignedGrants>,
+        grants: GrantList,
+        /// Whether they are the whole table of a serving leader, which sends that once in each term.
         is_complete: bool,
     },
+    /// From the leader, on connecting and within a second of a change.
+    Removals(RemovalChecksums),
 }
 
 /// The addresses to try for each node that has had several, the advertised one first.

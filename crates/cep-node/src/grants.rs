@@ -1,15 +1,15 @@
 //! Keeps a node's grants across restarts, after which it may reach no scheduler.
 //!
-//! The file has the grant of a version before the node has a copy of it. A node whose file is damaged
-//! serves only other nodes until it reaches a leader.
+//! The file has the grant of a dataset before the node has a copy of it. A restarted node serves the
+//! datasets with a list of readers only to other nodes until it reaches a leader, and all datasets if its
+//! file is damaged.
 
 use std::sync::Arc;
 
-use cep_layout::VersionId;
 use cep_messages::access::GrantTable;
 use cep_session::save_changes;
 use cep_store::holder::{HolderError, NodeDirectory};
-use cep_transport::Grants;
+use cep_transport::{GrantCoverage, Grants};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,7 +17,7 @@ pub(super) struct GrantFile {
     directory: NodeDirectory,
     grants: Grants,
     /// `None` while the file is unreadable. The lock is held during a write.
-    stored_table: Mutex<Option<Arc<GrantTable>>>,
+    stored_table: Mutex<Option<GrantTable>>,
 }
 
 impl GrantFile {
@@ -25,9 +25,9 @@ impl GrantFile {
     pub fn load(directory: NodeDirectory, grants: Grants) -> Arc<Self> {
         let mut stored_table = None;
         match directory.read_grants() {
-            Ok((signed, table)) => {
-                grants.add_stored(signed, &table);
-                stored_table = Some(Arc::new(table));
+            Ok(table) => {
+                grants.add_stored(table.clone());
+                stored_table = Some(table);
             }
             Err(error) => tracing::warn!("serving only nodes until a leader answers: {error}"),
         }
@@ -38,17 +38,17 @@ impl GrantFile {
         })
     }
 
-    /// Returns whether `version` is restricted, so that a copy of it requires [`Self::store_known`].
-    pub fn has_grant(&self, version: VersionId) -> bool {
-        self.grants.get_known().table.find_grant(version).is_some()
+    /// Returns whether any dataset has a list of readers, so that a new copy requires [`Self::store_known`].
+    pub fn has_any_readers(&self) -> bool {
+        self.grants.get_known().table.has_any_readers()
     }
 
     /// Makes the known grants durable. It blocks.
     pub fn store_known(&self) -> Result<(), HolderError> {
         let mut stored_table = self.stored_table.lock();
         let known = self.grants.get_known().clone();
-        if known.is_complete && stored_table.as_ref() != Some(&known.table) {
-            self.directory.write_grants(&known.signed, &known.table)?;
+        if known.coverage != GrantCoverage::Partial && stored_table.as_ref() != Some(&known.table) {
+            self.directory.write_grants(&known.table)?;
             *stored_table = Some(known.table);
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use cep_core::state::ClusterState;
 use cep_layout::{VersionId, VersionName};
+use cep_messages::access::parse_dataset;
 use cep_messages::admin::{AdminCall, Overview};
 use cep_messages::catalog::CatalogCall;
 use cep_messages::log::Author;
@@ -120,9 +121,11 @@ pub(crate) fn get_author(identity: &Identity) -> Author {
     }
 }
 
-/// Removes the file names of the versions that are not `is_readable`.
-pub(crate) fn hide_file_names(overview: &mut Overview, is_readable: impl Fn(VersionId) -> bool) {
-    for version in (overview.versions.iter_mut()).filter(|version| !is_readable(version.id)) {
+/// Removes the file names of the datasets that are not `is_readable`.
+pub(crate) fn hide_file_names(overview: &mut Overview, is_readable: impl Fn(&str) -> bool) {
+    for version in
+        (overview.versions.iter_mut()).filter(|version| !is_readable(parse_dataset(&version.name)))
+    {
         version.lost_ranges.clear();
         for slice in &mut version.map {
             HIDDEN_FILE_NAME.clone_into(&mut slice.file);

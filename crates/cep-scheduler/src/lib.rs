@@ -68,6 +68,7 @@ pub async fn run(options: SchedulerOptions) -> Result<(), Error> {
         error = sessions.wait_for_failure() => Err(Error::LeaderThread(error)),
         never = sessions.enforce_revocations() => match never {},
         never = sessions.sign_grants_forever() => match never {},
+        never = sessions.summarize_removals_forever() => match never {},
         never = Box::pin(sessions.repair_forever()) => match never {},
         never = sessions.monitor_readiness() => match never {},
         Err(error) = serve_http(options.http_address, node.get_handle(), sessions.clone()) => Err(error),

@@ -25,7 +25,7 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::access::ReadGuard;
+use super::access::{Permission, ReadGuard};
 use super::contention::WaitingConnection;
 use super::memory::{ConnectionMemory, Reservation};
 use super::relay;
@@ -278,8 +278,8 @@ impl<'a> Responder<'a> {
             }
             ToSource::Pull(mut pull) => {
                 check_size(&pull.blocks)?;
-                if !self.guard.permits_read(pull.version) {
-                    return self.deny_pull(&pull).map(|()| None);
+                if self.refuse_unpermitted_pull(&pull, false)? {
+                    return Ok(None);
                 }
                 pull.share.owner = self.owner.unwrap_or(pull.share.owner);
                 pull.is_test &= count_pull_bytes(&pull) <= MAX_TEST_LEAF_COUNT * LEAF_BYTES;
@@ -293,15 +293,26 @@ impl<'a> Responder<'a> {
                     pending.is_cancelled |= pending.pull.id == id;
                 }
             }
-            ToSource::Grants(grants) => self.state.endpoint.add_relayed_grants(*grants),
+            ToSource::Grants(grants) => self
+                .state
+                .endpoint
+                .add_relayed_grants(&grants.into_grants()),
             ToSource::Probe => {
                 let reply = FromSource::ProbeReply(self.state.get_probe_reply());
                 self.writer.queue(&reply)?;
             }
             ToSource::ListHoldings { version, node } => {
-                let state = self.state;
+                let (state, reads_all) = (self.state, self.guard.reads_all());
+                // The bytes of a holder that waits for a leader are not lost, although it sends none.
+                if !state.endpoint.grants().get_known().covers_all_datasets()
+                    && node.is_some()
+                    && state.is_addressed(node)
+                    && state.lease_renewal.take_request(now.into_std())
+                {
+                    self.writer.queue(&FromSource::RenewLease)?;
+                }
                 self.start_operation(async move {
-                    Outcome::Reply(state.list_holdings(version, node).await)
+                    Outcome::Reply(state.list_holdings(version, node, reads_all).await)
                 });
             }
             ToSource::CheckBlock {
@@ -320,16 +331,29 @@ impl<'a> Responder<'a> {
         Ok(None)
     }
 
-    /// Answers a pull that its receiver may not make.
-    fn deny_pull(&mut self, pull: &Pull) -> Result<(), ServeError> {
-        if let Some(grants) = self.guard.take_unsent_grants() {
-            self.writer.queue(&FromSource::Grants(Box::new(grants)))?;
+    /// Answers `pull` and returns true, unless its receiver may get a response that `has_bytes` or not.
+    fn refuse_unpermitted_pull(
+        &mut self,
+        pull: &Pull,
+        has_bytes: bool,
+    ) -> Result<bool, ServeError> {
+        let find_name = || self.state.find_version_name(pull.source, pull.version);
+        match self.guard.check_read(find_name) {
+            Permission::Granted => return Ok(false),
+            Permission::UnknownVersion if !has_bytes => return Ok(false),
+            Permission::UnknownVersion | Permission::Unconfirmed => {}
+            Permission::Denied(known) => {
+                if let Some(grants) = self.guard.take_unsent_grants(known) {
+                    self.writer.queue(&FromSource::Grants(grants))?;
+                }
+            }
         }
-        Ok(self.writer.queue(&FromSource::Blocks {
+        self.writer.queue(&FromSource::Blocks {
             id: pull.id,
             blocks: Response::absent(pull, Absence::Unready).headers,
             wait_us: 0,
-        })?)
+        })?;
+        Ok(true)
     }
 
     /// Answers the cancelled pulls that have their data. An earlier answer would hide a blocked disk
@@ -512,12 +536,6 @@ impl<'a> Responder<'a> {
         };
         let index = (self.pulls.iter()).position(|pending| pending.key == admission.get_key());
         let pending = self.pulls.swap_remove(index.expect("its key was offered"));
-        // The grants may have changed while the pull was waiting.
-        if !self.guard.permits_read(pending.pull.version) {
-            admission.set_sent_bytes(0);
-            self.deny_pull(&pending.pull)?;
-            return Ok(Poll::Ready(()));
-        }
         let (response, _reservation) = match pending.stage {
             Stage::Read(response, reservation) => (response, reservation),
             Stage::Relayed(receiver, lacking) => (
@@ -526,6 +544,11 @@ impl<'a> Responder<'a> {
             ),
             Stage::Waiting(_) => unreachable!("only a pull with its data is admitted"),
         };
+        // The grants may have changed while the pull was waiting, and a cache has only now found the version.
+        if self.refuse_unpermitted_pull(&pending.pull, !response.payload.is_empty())? {
+            admission.set_sent_bytes(0);
+            return Ok(Poll::Ready(()));
+        }
         admission.set_sent_bytes(response.payload.len() as u64);
         if pending.pull.node.is_some()
             && matches!(

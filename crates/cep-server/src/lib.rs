@@ -97,8 +97,7 @@ impl RangeServer {
 
     /// Returns what the holder does not serve of `version`, or `None` if there is no holder yet.
     pub async fn list_absences(&self, version: VersionId) -> Option<Absences> {
-        let (_, disk) = self.state.holder.get()?;
-        Some(disk.absences.list_absences(version).await)
+        self.state.list_absences(version, false).await
     }
 
     /// Serves what `receiver` holds: to pulls for the stage `peer`, or to all pulls.

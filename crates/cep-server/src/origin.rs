@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cep_core::worker::RelayState;
-use cep_layout::VersionId;
+use cep_layout::{VersionId, VersionName};
 use cep_messages::dispatch::Rank;
 use cep_messages::pull::{BlockOutcome, BlockRequest, Pull};
 use cep_store::BlockStore;
@@ -36,6 +36,9 @@ pub trait RelayOrigin: Send + Sync {
 pub trait CacheOrigin: Send + Sync {
     /// Returns the record of the demand for the node's published files.
     fn get_demand(&self) -> &Demand;
+
+    /// Returns the name of the `version` of a pull, if [`Self::read_blocks`] has recently found it.
+    fn find_version_name(&self, version: VersionId) -> Option<VersionName>;
 
     /// Returns the outcome and the payload of each block of `pull`.
     fn read_blocks(self: Arc<Self>, pull: &Pull) -> BoxFuture<'_, Vec<(BlockOutcome, Vec<u8>)>>;

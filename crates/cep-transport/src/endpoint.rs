@@ -5,8 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_messages::access::SignedGrants;
+use cep_messages::access::SignedGrant;
 use cep_messages::liveness::PATH_TIMEOUT;
+use cep_messages::removals::RemovalChecksums;
 use cep_messages::revocation::Revocations;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ServerConfig};
@@ -87,6 +88,7 @@ pub struct Endpoint {
     inbound_handshakes: Arc<HandshakeLimit>,
     revocations: SharedRevocations,
     grants: Grants,
+    removals: watch::Sender<RemovalChecksums>,
     locator: NodeLocator,
 }
 
@@ -104,6 +106,7 @@ impl Endpoint {
             inbound_handshakes: Arc::new(HandshakeLimit::new()),
             revocations,
             grants: Grants::new(signer),
+            removals: watch::Sender::default(),
             locator: NodeLocator::default(),
         })
     }
@@ -129,6 +132,15 @@ impl Endpoint {
             .send_if_modified(|known| known.merge(revocations));
     }
 
+    /// Records the checksums of the leader's catalog, or on a scheduler those of its own.
+    pub fn set_removals(&self, checksums: RemovalChecksums) {
+        (self.removals).send_if_modified(|known| std::mem::replace(known, checksums) != *known);
+    }
+
+    pub fn watch_removals(&self) -> watch::Receiver<RemovalChecksums> {
+        self.removals.subscribe()
+    }
+
     pub fn grants(&self) -> &Grants {
         &self.grants
     }
@@ -139,12 +151,19 @@ impl Endpoint {
         Self { grants, ..self }
     }
 
-    /// Adds `grants` from any peer, if they are new and a scheduler's valid credential has signed them.
-    pub fn add_relayed_grants(&self, grants: SignedGrants) {
+    /// Returns whether a scheduler's valid credential has signed the grant.
+    pub fn verify_grant(&self, signed: &SignedGrant) -> bool {
         let revocations = self.revocations.borrow().clone();
-        (self.grants).add_relayed(grants, |signer| {
-            !revocations.covers(&signer.name, signer.issued_at)
-        });
+        (self.grants).verify_grant(signed, |it| !revocations.covers(&it.name, it.issued_at))
+    }
+
+    /// Adds those `grants` from any peer that are new and pass [`Self::verify_grant`].
+    pub fn add_relayed_grants(&self, grants: &[SignedGrant]) {
+        let table = self.grants.get_known().table.clone();
+        let new = grants.iter().filter(|it| table.is_outdated_by(&it.grant));
+        // A forged one ends the list, so that one message cannot cost thousands of verifications.
+        let verified = Vec::from_iter(new.take_while(|it| self.verify_grant(it)).cloned());
+        self.grants.add_trusted(verified);
     }
 
     /// Subscribes to the union of the revocations that were added.

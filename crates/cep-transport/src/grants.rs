@@ -1,9 +1,9 @@
 //! The grants that one process knows, and their signatures. See `journal/access-rules.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cep_layout::VersionId;
-use cep_messages::access::{GrantRevision, GrantTable, SignedGrants, describe_read_denial};
+use cep_messages::access::{Grant, GrantList, GrantRevision, GrantTable, KnownGrant, SignedGrant};
 use cep_messages::session::CallError;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::watch;
@@ -11,35 +11,63 @@ use tokio::sync::watch;
 use crate::tls::Signer;
 use crate::{Identity, Role};
 
-/// Precedes the signed bytes, so that no signature of a TLS handshake is valid for a table.
-const SIGNATURE_CONTEXT: &[u8] = b"cep grant table\0";
+/// Precedes the signed bytes, so that no signature of a TLS handshake is valid for a grant.
+const SIGNATURE_CONTEXT: &[u8] = b"cep grant\0";
 
-/// What a process has learned from the tables that it has seen.
+/// Which datasets a process may serve by its table, to credentials other than those of nodes and schedulers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GrantCoverage {
+    /// None, since the table may lack a list of readers.
+    #[default]
+    Partial,
+    /// Those without a list of readers. A node has read the table from its disk, so a list may be outdated.
+    Stored,
+    /// All. A leader has sent its whole table, and sends each change before any reply that follows it.
+    Confirmed,
+}
+
+/// What a process has learned from the grants that it has seen.
 #[derive(Clone, Default)]
 pub struct KnownGrants {
-    /// The result of [`GrantTable::merge_table`] for all of them. A scheduler has only its own.
-    pub table: Arc<GrantTable>,
-    /// The one with the highest revision.
-    pub signed: SignedGrants,
-    /// Whether `table` covers every version whose bytes the process has. That holds once a leader has sent
-    /// its table, because a leader sends each change before any reply that reveals a new version.
-    pub is_complete: bool,
+    /// A scheduler has only its own.
+    pub table: GrantTable,
+    pub coverage: GrantCoverage,
+    /// The argument of the last [`Grants::sign_table`].
+    signed_revision: GrantRevision,
 }
 
 impl KnownGrants {
-    /// Fails if the table denies `version` to `reader`.
-    pub fn check_reader(&self, reader: &Identity, version: VersionId) -> Result<(), CallError> {
-        match self.table.find_grant(version) {
-            Some(grant) if !reader.role.reads_all() && !grant.names.contains(&reader.name) => {
-                Err(describe_read_denial(&reader.name, &grant.dataset))
+    /// Fails if the table denies `dataset` to `reader`.
+    pub fn check_reader(&self, reader: &Identity, dataset: &str) -> Result<(), CallError> {
+        match self.table.get_grant(dataset) {
+            Some(known) if !reader.role.reads_all() => {
+                known.merged.rules.check_reader(&reader.name, dataset)
             }
             _ => Ok(()),
         }
     }
 
-    /// Returns whether a server may send bytes of `version` to `reader`.
-    pub fn permits_read(&self, reader: &Identity, version: VersionId) -> bool {
-        (self.is_complete || reader.role.reads_all()) && self.check_reader(reader, version).is_ok()
+    /// Returns whether the table decides who reads `dataset`.
+    pub fn covers_dataset(&self, dataset: &str) -> bool {
+        match self.coverage {
+            GrantCoverage::Partial => false,
+            GrantCoverage::Stored => !self.table.has_readers(dataset),
+            GrantCoverage::Confirmed => true,
+        }
+    }
+
+    /// Returns whether [`Self::covers_dataset`] holds for every dataset.
+    pub fn covers_all_datasets(&self) -> bool {
+        match self.coverage {
+            GrantCoverage::Stored => !self.table.has_any_readers(),
+            coverage => coverage == GrantCoverage::Confirmed,
+        }
+    }
+
+    /// Returns whether a server may send bytes of `dataset` to `reader`.
+    pub fn permits_read(&self, reader: &Identity, dataset: &str) -> bool {
+        reader.role.reads_all()
+            || (self.covers_dataset(dataset) && self.check_reader(reader, dataset).is_ok())
     }
 }
 
@@ -67,86 +95,90 @@ impl Grants {
         self.known.borrow()
     }
 
-    fn is_new(&self, revision: GrantRevision) -> bool {
-        revision > self.get_known().table.revision
+    /// Signs `grant` with this process's credential.
+    pub fn sign_grant(&self, grant: Grant) -> SignedGrant {
+        let (certificate, signature) = self.signer.sign_message(&build_message(&grant));
+        SignedGrant {
+            grant,
+            certificate: certificate.into(),
+            signature: signature.into(),
+        }
     }
 
-    /// Signs and adds the table of `revision`, if that is new. For a scheduler.
-    pub fn add_own(&self, revision: GrantRevision, build_table: impl FnOnce() -> GrantTable) {
-        if !self.is_new(revision) {
+    /// Replaces a scheduler's table by the grants of `revision`, if that is new. It signs only the changed ones.
+    pub fn sign_table(&self, revision: GrantRevision, list_grants: impl FnOnce() -> Vec<Grant>) {
+        if revision <= self.get_known().signed_revision {
             return;
         }
         // Under the lock, so that concurrent callers sign only once.
         self.known.send_if_modified(|known| {
-            let is_new = revision > known.table.revision;
-            if is_new {
-                let table = build_table();
-                let encoding = cep_messages::encode(&table);
-                let (certificate, signature) = self.signer.sign_message(&build_message(&encoding));
-                known.signed = SignedGrants {
-                    revision: table.revision,
-                    table: encoding.into(),
-                    certificate: certificate.into(),
-                    signature: signature.into(),
-                };
-                known.table = Arc::new(table);
+            if revision <= known.signed_revision {
+                return false;
             }
-            is_new
+            let reuse_or_sign = |grant: Grant| match known.table.get_grant(&grant.dataset) {
+                Some(previous) if previous.merged == grant => previous.clone(),
+                _ => Arc::new(KnownGrant {
+                    sources: vec![self.sign_grant(grant.clone())],
+                    merged: grant,
+                }),
+            };
+            let table = GrantTable::from_iter(list_grants().into_iter().map(reuse_or_sign));
+            known.signed_revision = revision;
+            std::mem::replace(&mut known.table, table) != known.table
         });
     }
 
-    /// Adds a table from a scheduler, or from this process's agent. It needs no verification.
-    pub fn add_trusted(&self, signed: SignedGrants, is_complete: bool) {
-        // A table with a lower revision can have new versions, after a restore.
-        let is_known = [0, self.get_known().signed.revision].contains(&signed.revision);
-        let table = match is_known {
-            true => None,
-            false => match cep_messages::decode::<GrantTable>(&signed.table) {
-                Ok(table) if table.revision == signed.revision => Some(table),
-                _ => return,
-            },
+    /// Adds the table that a node has stored. Call it before any other method.
+    pub fn add_stored(&self, table: GrantTable) {
+        (self.known).send_modify(|it| (it.table, it.coverage) = (table, GrantCoverage::Stored));
+    }
+
+    /// Adds `grants` from a scheduler, or from this process's agent. They need no verification.
+    pub fn add_trusted(&self, grants: impl IntoIterator<Item = SignedGrant>) {
+        self.add_grants(grants, GrantCoverage::Partial);
+    }
+
+    /// Adds a leader's whole table. Returns the known grants that it lacks, or has an earlier field of.
+    pub fn add_confirmed(&self, grants: GrantList) -> Vec<SignedGrant> {
+        let grants = grants.into_grants();
+        let announced = grants
+            .iter()
+            .map(|it| (&it.grant.dataset, it.grant.revisions));
+        let announced = BTreeMap::from_iter(announced);
+        let is_later = |SignedGrant { grant, .. }: &&SignedGrant| {
+            (announced.get(&grant.dataset)).is_none_or(|it| grant.revisions.has_later_field(it))
         };
-        self.add_table(signed, table.as_ref(), is_complete);
+        let table = self.get_known().table.clone();
+        let later = table.iter_sources().filter(is_later).cloned().collect();
+        self.add_grants(grants, GrantCoverage::Confirmed);
+        later
     }
 
-    /// Adds the fields of an earlier complete [`KnownGrants`].
-    pub fn add_stored(&self, signed: SignedGrants, table: &GrantTable) {
-        self.add_table(signed, Some(table), true);
-    }
-
-    fn add_table(&self, signed: SignedGrants, table: Option<&GrantTable>, is_complete: bool) {
+    fn add_grants(&self, grants: impl IntoIterator<Item = SignedGrant>, coverage: GrantCoverage) {
         self.known.send_if_modified(|known| {
-            let table = table.map(|table| known.table.merge_table(table));
-            let table = table.filter(|table| *table != *known.table);
-            let is_modified = table.is_some() || (is_complete && !known.is_complete);
-            if let Some(table) = table {
-                known.table = Arc::new(table);
+            let mut is_modified = coverage > known.coverage;
+            known.coverage = known.coverage.max(coverage);
+            for signed in grants {
+                is_modified |= known.table.insert_grant(signed);
             }
-            if signed.revision > known.signed.revision {
-                known.signed = signed;
-            }
-            known.is_complete |= is_complete;
             is_modified
         });
     }
 
-    /// Adds a table from any peer, if it is new and a credential that `is_valid` has signed it.
-    pub(crate) fn add_relayed(&self, signed: SignedGrants, is_valid: impl Fn(&Identity) -> bool) {
+    /// Returns whether a scheduler's credential that `is_valid` has signed the grant.
+    pub(crate) fn verify_grant(
+        &self,
+        signed: &SignedGrant,
+        is_valid: impl Fn(&Identity) -> bool,
+    ) -> bool {
         let certificate = CertificateDer::from(&signed.certificate[..]);
-        if self.is_new(signed.revision)
-            && Identity::from_certificate(&certificate)
-                .is_some_and(|signer| signer.role == Role::Scheduler && is_valid(&signer))
-            && (self.signer).verify_message(
-                &certificate,
-                &build_message(&signed.table),
-                &signed.signature,
-            )
-        {
-            self.add_trusted(signed, false);
-        }
+        let message = build_message(&signed.grant);
+        Identity::from_certificate(&certificate)
+            .is_some_and(|signer| signer.role == Role::Scheduler && is_valid(&signer))
+            && (self.signer).verify_message(&certificate, &message, &signed.signature)
     }
 }
 
-fn build_message(table: &[u8]) -> Vec<u8> {
-    [SIGNATURE_CONTEXT, table].concat()
+fn build_message(grant: &Grant) -> Vec<u8> {
+    [SIGNATURE_CONTEXT, &cep_messages::encode(grant)].concat()
 }

@@ -41,8 +41,8 @@ pub use credential_clock::CredentialClock;
 pub use endpoint::{Connection, Endpoint};
 pub use error::Error;
 pub use frame::{FrameReader, FrameWriter, encode_frame, read_frame_blocking};
-pub use grants::{Grants, KnownGrants};
-pub use heartbeat::{read_unless_idle, write_with_heartbeats};
+pub use grants::{GrantCoverage, Grants, KnownGrants};
+pub use heartbeat::{Announcer, read_unless_idle, write_with_announcements, write_with_heartbeats};
 pub use identity::{Identity, Role};
 pub use listener::{bind_listener, get_descriptor_limit, raise_descriptor_limit};
 pub use local_address::{

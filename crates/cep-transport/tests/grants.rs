@@ -1,12 +1,11 @@
-//! Which tables of grants a process accepts from other peers.
+//! Which grants a process accepts from other peers, and which datasets it serves by them.
 
-use cep_layout::VersionId;
-use cep_messages::access::{Grant, GrantRevision, GrantTable, SignedGrants};
+use cep_messages::access::{
+    Grant, GrantList, GrantRevision, GrantTable, RuleRevisions, SignedGrant,
+};
 use cep_messages::revocation::Revocations;
 use cep_transport::credentials::{Authority, DEFAULT_VALIDITY};
 use cep_transport::{Endpoint, Role};
-
-const VERSION: VersionId = VersionId(7);
 
 fn create_authority() -> Authority {
     Authority::generate(&["a=localhost:1".parse().unwrap()]).unwrap()
@@ -16,81 +15,142 @@ fn create_endpoint(authority: &Authority, role: Role, name: &str) -> Endpoint {
     Endpoint::new(&authority.issue(role, name, DEFAULT_VALIDITY).unwrap()).unwrap()
 }
 
-/// Returns a table that grants [`VERSION`] to `reader`.
-fn sign_table(signer: &Endpoint, revision: GrantRevision, reader: &str) -> SignedGrants {
-    signer.grants().add_own(revision, || GrantTable {
-        revision,
-        grants: vec![Grant {
-            dataset: "ocean".to_owned(),
-            names: [reader.to_owned()].into(),
-            revision,
-        }],
-        versions: [(VERSION, 0)].into(),
-        public_datasets: Default::default(),
-    });
-    signer.grants().get_known().signed.clone()
+fn create_grant(dataset: &str, revision: GrantRevision, reader: &str) -> Grant {
+    let mut grant = Grant {
+        dataset: dataset.to_owned(),
+        revisions: RuleRevisions::from_revision(revision),
+        ..Grant::default()
+    };
+    grant.rules.readers = Some([reader.to_owned()].into());
+    grant
+}
+
+/// Returns a grant of `ocean` to `reader`.
+fn sign_grant(signer: &Endpoint, revision: GrantRevision, reader: &str) -> SignedGrant {
+    (signer.grants()).sign_grant(create_grant("ocean", revision, reader))
 }
 
 #[test]
-fn only_a_later_table_of_a_valid_scheduler_replaces_the_known_one() {
+fn only_a_later_grant_of_a_valid_scheduler_replaces_the_known_one() {
     let authority = create_authority();
     let create = |role, name| create_endpoint(&authority, role, name);
     let (server, eve) = (create(Role::Node, "node"), create(Role::Reader, "eve"));
-    let sign = |revision, reader| sign_table(&create(Role::Scheduler, "a"), revision, reader);
+    let sign = |revision, reader| sign_grant(&create(Role::Scheduler, "a"), revision, reader);
     let mut revocations = Revocations::default();
     revocations.insert("retired", u64::MAX);
     server.add_revocations(&revocations);
-    server.grants().add_trusted(sign(2, "ann"), true);
+    (server.grants()).add_confirmed([sign(2, "ann")].iter().collect());
     let foreign_scheduler = create_endpoint(&create_authority(), Role::Scheduler, "a");
-    let may_read = || (server.grants().get_known()).permits_read(eve.identity(), VERSION);
+    let may_read = || (server.grants().get_known()).permits_read(eve.identity(), "ocean");
+    let grant = create_grant("ocean", 3, "eve");
 
-    for (case, grants) in [
+    for (case, signed) in [
         ("earlier", sign(1, "eve")),
+        ("equal", sign(2, "eve")),
         (
             "relabeled",
-            SignedGrants {
-                revision: 3,
+            SignedGrant {
+                grant: grant.clone(),
                 ..sign(1, "eve")
             },
         ),
         (
             "changed",
-            SignedGrants {
-                table: sign(3, "eve").table,
+            SignedGrant {
+                grant,
                 ..sign(3, "ann")
             },
         ),
         (
             "publisher",
-            sign_table(&create(Role::Publisher, "eve"), 3, "eve"),
+            sign_grant(&create(Role::Publisher, "eve"), 3, "eve"),
         ),
         (
             "revoked",
-            sign_table(&create(Role::Scheduler, "retired"), 3, "eve"),
+            sign_grant(&create(Role::Scheduler, "retired"), 3, "eve"),
         ),
-        ("other cluster", sign_table(&foreign_scheduler, 3, "eve")),
+        ("other cluster", sign_grant(&foreign_scheduler, 3, "eve")),
     ] {
-        server.add_relayed_grants(grants);
+        server.add_relayed_grants(&[signed]);
         assert!(!may_read(), "{case}");
     }
-    server.add_relayed_grants(sign(3, "eve"));
+    server.add_relayed_grants(&[sign(3, "eve")]);
     assert!(may_read());
 }
 
 #[test]
-fn process_serves_only_nodes_until_a_leader_has_sent_its_table() {
+fn process_serves_a_restricted_dataset_only_to_nodes_until_a_leader_has_sent_its_table() {
     let authority = create_authority();
     let create = |role| create_endpoint(&authority, role, "ann");
-    let (relay, signed) = (
-        create(Role::Reader),
-        sign_table(&create(Role::Scheduler), 1, "ann"),
+    let (server, signed) = (
+        create(Role::Node),
+        sign_grant(&create(Role::Scheduler), 1, "ann"),
     );
-    let may_read =
-        |role| (relay.grants().get_known()).permits_read(create(role).identity(), VERSION);
+    let list_permissions = || {
+        let known = server.grants().get_known();
+        [
+            (Role::Node, "ocean"),
+            (Role::Reader, "ice"),
+            (Role::Reader, "ocean"),
+        ]
+        .map(|(role, dataset)| known.permits_read(create(role).identity(), dataset))
+    };
 
-    relay.add_relayed_grants(signed.clone());
-    relay.grants().add_trusted(signed.clone(), false);
-    assert_eq!([Role::Reader, Role::Node].map(may_read), [false, true]);
-    relay.grants().add_trusted(signed, true);
-    assert!(may_read(Role::Reader));
+    server.grants().add_trusted([signed.clone()]);
+    assert_eq!(list_permissions(), [true, false, false]);
+    let table = server.grants().get_known().table.clone();
+    server.grants().add_stored(table);
+    server.add_relayed_grants(&[sign_grant(&create(Role::Scheduler), 2, "ann")]);
+    assert_eq!(list_permissions(), [true, true, false]);
+    let offered = server.grants().add_confirmed([signed].iter().collect());
+    assert_eq!(list_permissions(), [true, true, true]);
+    assert_eq!(
+        Vec::from_iter(offered.iter().map(|it| it.grant.revisions.readers)),
+        [2]
+    );
+}
+
+#[test]
+fn change_has_only_the_new_grants_and_revocations() {
+    let scheduler = create_endpoint(&create_authority(), Role::Scheduler, "a");
+    let mut grants =
+        Vec::from_iter((0..100).map(|index| create_grant(&format!("d{index}"), 1, "ann")));
+    let sign_table = |revision, grants: &Vec<Grant>| {
+        scheduler.grants().sign_table(revision, || grants.clone());
+        scheduler.grants().get_known().table.clone()
+    };
+    let previous = sign_table(1, &grants);
+    grants[7] = create_grant("d7", 2, "bob");
+    let table = sign_table(2, &grants);
+
+    let changes = table.list_changes(&previous).into_grants();
+    assert_eq!(
+        Vec::from_iter(changes.into_iter().map(|it| it.grant)),
+        grants[7..8]
+    );
+    let whole: GrantList = table.list_changes(&GrantTable::default());
+    assert!(
+        cep_messages::encode(&whole).len() < 100 * 100,
+        "the certificate is repeated"
+    );
+    assert!(
+        whole
+            .into_grants()
+            .iter()
+            .all(|it| scheduler.verify_grant(it))
+    );
+
+    let create_list = |entries: &[(&str, u64)]| {
+        let mut list = Revocations::default();
+        entries
+            .iter()
+            .for_each(|&(name, time)| _ = list.insert(name, time));
+        list
+    };
+    let previous = create_list(&[("b", 1), ("d", 1), ("e", 1)]);
+    let current = create_list(&[("a", 2), ("b", 1), ("c", 2), ("d", 2), ("e", 1)]);
+    assert_eq!(
+        current.list_changes(&previous),
+        create_list(&[("a", 2), ("c", 2), ("d", 2)])
+    );
 }

@@ -50,7 +50,7 @@ impl Namespace {
             .inspect_err(|error| tracing::warn!("cannot list the versions: {error}"))?;
         let sealed = summaries.into_iter().filter_map(|summary| summary.sealed);
         let scheduler = self.client.get_scheduler();
-        let readable = sealed.filter(|info| scheduler.check_access(info.id).is_ok());
+        let readable = sealed.filter(|info| scheduler.check_access(&info.name).is_ok());
         readable.map(|info| self.register_version(info)).collect()
     }
 

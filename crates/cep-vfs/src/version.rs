@@ -118,7 +118,7 @@ impl Version {
             status = self.status.borrow().clone();
         }
         let id = status.id?;
-        if let Err(error) = self.scheduler.check_access(id) {
+        if let Err(error) = self.scheduler.check_access(self.name()) {
             self.record_answer(Instant::now(), Err(error.clone().into()));
             return Err(error.into());
         }

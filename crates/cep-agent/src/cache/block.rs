@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
-use cep_layout::{RangeSet, SegmentRecord, VersionId};
+use cep_layout::{RangeSet, SegmentRecord};
 use cep_messages::pull::BlockRequest;
 use cep_proof::Anchors;
 use cep_store::cache::{CachedBlock, encode_block};
 use parking_lot::Mutex;
+
+use super::key::VersionKey;
 
 /// The payload of a block in a file.
 pub(crate) struct StoredBlock {
@@ -28,7 +30,7 @@ pub(crate) type SlabPin = Arc<u64>;
 pub(crate) struct Block {
     /// Unique in this process.
     pub id: u64,
-    pub version: VersionId,
+    pub version: VersionKey,
     /// The segment against which it was verified, without its holders.
     pub record: SegmentRecord,
     pub(super) storage: Storage,

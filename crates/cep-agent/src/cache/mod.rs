@@ -1,17 +1,18 @@
 //! The verified blocks of a host, in a bounded amount of memory and disk space.
 //!
-//! A block never changes. It is found only with the root and the extent against which it was verified,
-//! so a task that names false ones affects no other. Nothing keeps a block in the cache: a task that
+//! A block never changes. It is found only with the dataset, the root and the extent with which it was
+//! stored, so a task that names false ones affects no other. Nothing keeps a block in the cache: a task that
 //! is too slow for it has it pulled again.
 
 mod block;
 mod disk;
+mod key;
 mod slabs;
 mod spill;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Bound, Range};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -26,6 +27,7 @@ use block::Storage;
 pub(crate) use block::{Block, SlabPin, collect_contents};
 use disk::Disk;
 pub use disk::DiskOptions;
+pub(crate) use key::VersionKey;
 pub use slabs::MIN_CACHE_BYTES;
 use slabs::Slabs;
 
@@ -56,8 +58,8 @@ pub(crate) struct Cache {
 struct State {
     slabs: Slabs,
     /// The blocks that have leaves in each chunk.
-    chunks: BTreeMap<(VersionId, SegmentId, u64), Vec<Arc<Block>>>,
-    observers: FxHashMap<VersionId, Vec<ObserverEntry>>,
+    chunks: BTreeMap<(VersionKey, SegmentId, u64), Vec<Arc<Block>>>,
+    observers: FxHashMap<VersionKey, Vec<ObserverEntry>>,
     block_count: u64,
 }
 
@@ -109,7 +111,7 @@ impl Cache {
             entries.retain(|entry| entry.observer.strong_count() > 0);
             !entries.is_empty()
         });
-        let entries = state.observers.entry(layout.version().id).or_default();
+        let entries = state.observers.entry(layout.version().into()).or_default();
         entries.push(ObserverEntry { span, observer });
     }
 
@@ -117,7 +119,7 @@ impl Cache {
     /// `origin` is the ID of the receiver that has pulled it.
     pub fn insert_block(
         &self,
-        version: VersionId,
+        version: VersionKey,
         record: &SegmentRecord,
         leaves: &RangeSet,
         payload: &[u8],
@@ -129,7 +131,7 @@ impl Cache {
     /// Like [`Self::insert_block`], for the payload of `source`, which is in a file.
     fn insert_copy(
         &self,
-        version: VersionId,
+        version: VersionKey,
         record: &SegmentRecord,
         leaves: &RangeSet,
         payload: &[u8],
@@ -165,7 +167,7 @@ impl Cache {
     /// Returns the blocks whose bounds overlap `leaves`, in the order of their arrival, and marks them as used.
     pub fn find_blocks(
         &self,
-        version: VersionId,
+        version: VersionKey,
         record: &SegmentRecord,
         leaves: &RangeSet,
     ) -> Vec<Arc<Block>> {
@@ -193,7 +195,7 @@ impl Cache {
     /// Like [`Self::find_blocks`], and replaces those in files by their copies in memory. Blocks on the disk.
     pub fn load_blocks(
         &self,
-        version: VersionId,
+        version: VersionKey,
         record: &SegmentRecord,
         leaves: &RangeSet,
     ) -> Vec<Arc<Block>> {
@@ -210,20 +212,18 @@ impl Cache {
     /// Returns each cached version, with one of its segments.
     pub fn list_versions(&self) -> Vec<(VersionId, SegmentRecord)> {
         let chunks = &self.state.lock().chunks;
-        let find_from = |start| {
-            let (_, blocks) = chunks.range((VersionId(start), 0, 0)..).next()?;
-            blocks
-                .first()
-                .map(|block| (block.version, block.record.clone()))
+        let find_after = |start| {
+            let (_, blocks) = chunks.range((start, Bound::Unbounded)).next()?;
+            blocks.first()
         };
-        std::iter::successors(find_from(0), |(version, _)| {
-            find_from(version.0.checked_add(1)?)
-        })
-        .collect()
+        let blocks = std::iter::successors(find_after(Bound::Unbounded), |block| {
+            find_after(Bound::Excluded((block.version, SegmentId::MAX, u64::MAX)))
+        });
+        (blocks.map(|block| (block.version.id, block.record.clone()))).collect()
     }
 
     pub fn remove_version(&self, version: VersionId) {
-        self.remove_blocks(|block| block.version == version);
+        self.remove_blocks(|block| block.version.id == version);
     }
 
     pub fn remove_blocks(&self, predicate: impl Fn(&Arc<Block>) -> bool) {
@@ -256,7 +256,7 @@ impl State {
     /// Indexes and announces a new block.
     fn add_block(
         &mut self,
-        version: VersionId,
+        version: VersionKey,
         record: &SegmentRecord,
         storage: Storage,
         origin: Option<u64>,

@@ -283,7 +283,7 @@ impl GroupReceiver {
             {
                 has_eviction = true;
                 remaining.extend((self.host.cache).find_blocks(
-                    layout.version().id,
+                    layout.version().into(),
                     record,
                     &leaves.clone().into(),
                 ));

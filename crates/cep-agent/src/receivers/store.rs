@@ -46,7 +46,7 @@ impl CacheStore {
         let find = |record: &SegmentRecord| {
             let bytes = self.layout.get_selected_extent(record.id).bounds();
             let leaves = cep_proof::get_covering_leaves(bytes).into();
-            (self.host.cache).find_blocks(self.layout.version().id, record, &leaves)
+            (self.host.cache).find_blocks(self.layout.version().into(), record, &leaves)
         };
         let blocks = self.layout.segments().iter().flat_map(find);
         blocks.filter(|block| self.is_relevant(block)).collect()
@@ -63,7 +63,7 @@ impl CacheStore {
                 record,
                 self.host
                     .cache
-                    .load_blocks(version, record, &request.leaves),
+                    .load_blocks(self.layout.version().into(), record, &request.leaves),
             )
         })
     }
@@ -153,7 +153,7 @@ impl BlockStore for CacheStore {
         if *served != request.leaves && !served.subtract(&request.leaves).is_empty() {
             return Err(ProofError::LeavesNotRequested.into());
         }
-        let version = self.layout.version().id;
+        let version = self.layout.version().into();
         (self.host.cache).insert_block(version, record, served, payload, Some(self.id))?;
         let selected = self.layout.get_selected_extent(record.id);
         Ok(served

@@ -88,9 +88,9 @@ pub(crate) async fn serve_subscription(
     mut writer: AgentWriter,
 ) -> Result<(), Error> {
     let (host, mut request): (_, Subscribe) = (&credential.host, reader.read().await?);
-    let version = request.layout.version().id;
+    let version = request.layout.version().name.clone();
     let mut grants = credential.client.endpoint().grants().watch_changes();
-    if !credential.may_read(version) {
+    if !credential.may_read(&version) {
         return Ok(());
     }
     let needed = std::mem::take(&mut request.needed);
@@ -129,7 +129,7 @@ pub(crate) async fn serve_subscription(
         }
     };
     // Separate, so that a task which reads no status cannot postpone the end.
-    let denial = async { while grants.changed().await.is_ok() && credential.may_read(version) {} };
+    let denial = async { while grants.changed().await.is_ok() && credential.may_read(&version) {} };
     tokio::select! {
         result = follow_task => result,
         () = denial => Ok(()),
@@ -226,7 +226,10 @@ impl Subscription {
             was_active
         };
         for (segment, range) in needed.iter().flat_map(|range| self.positions.split(range)) {
-            let (version, leaves) = (self.layout.version().id, segment.to_leaves(&range).into());
+            let (version, leaves) = (
+                self.layout.version().into(),
+                segment.to_leaves(&range).into(),
+            );
             for block in self
                 .host
                 .cache

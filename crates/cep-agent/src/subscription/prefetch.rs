@@ -61,6 +61,7 @@ impl Subscription {
                 reads.push(ReadRequest {
                     id: 0,
                     version: self.layout.version().id,
+                    name: self.layout.version().name.clone(),
                     catalog_id: self.layout.version().get_catalog_id(),
                     segment: record.clone(),
                     holders: holders.clone(),

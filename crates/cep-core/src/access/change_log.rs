@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cep_messages::access::{AccessChange, ChangeEntry, format_name_list};
+use cep_messages::access::{AccessChange, ChangeEntry, Grant, format_name_list};
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::Change;
 use cep_messages::repair::{RepairCommand, SettingsChange};
@@ -94,6 +94,15 @@ pub(crate) fn describe_change(catalog: &Catalog, change: &Change) -> Option<Acti
             settings,
             access,
         } => format!("set {dataset}{}", describe_options(settings, access)),
+        Change::AdoptGrant(Grant { dataset, rules, .. }) => {
+            let access = AccessChange {
+                owner: rules.owner.clone(),
+                readers: Some(rules.readers.clone()),
+                publishers: rules.publishers.clone().map(Some),
+            };
+            let options = describe_options(&SettingsChange::default(), &access);
+            format!("adopt {dataset}{options}")
+        }
         Change::ForgetNode(node) => format!("forget node {node}"),
         Change::RevokeCredentials { name, .. } => format!("revoke the credentials of {name}"),
         Change::IssueCredential { name, role } => format!("issue a {role} credential to {name}"),

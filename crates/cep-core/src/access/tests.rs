@@ -1,14 +1,15 @@
 use cep_layout::{NodeId, VersionId};
-use cep_messages::access::{AccessChange, NameSet};
-use cep_messages::catalog::{CatalogCommand, CatalogReply, Parent};
+use cep_messages::access::{AccessChange, Grant, GrantTable, NameSet, SignedGrant};
+use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::log::{Applied, Author, Change, Command, CommandResult};
 use cep_messages::publication::PublicationId;
 use cep_messages::repair::SettingsChange;
 use cep_messages::session::CallError;
 
 use super::change_log::Action;
-use super::{ChangeLog, MAX_REMOVED_VERSION_COUNT};
-use crate::state_fixture::{StateFixture, VERSION};
+use super::grants::MAX_UNRESTRICTED_GRANT_COUNT;
+use super::{ChangeLog, DEFAULT_PUBLISHER_NAME};
+use crate::state_fixture::StateFixture;
 
 /// The only name with the scheduler role.
 const OPERATOR: &str = "operator";
@@ -16,12 +17,21 @@ const OPERATOR: &str = "operator";
 /// Its `ocean@v1` was stored by a release without owners.
 impl StateFixture {
     fn apply_change(&mut self, name: &str, change: Change) -> CommandResult {
-        let author = Author {
-            name: name.to_owned(),
-            is_scheduler: name == OPERATOR,
-        };
+        self.apply_in_epoch(0, name, change)
+    }
+
+    fn apply_in_epoch(&mut self, epoch_number: u64, name: &str, change: Change) -> CommandResult {
         self.apply(Command::Authored {
-            author,
+            author: create_author(name),
+            time: self.time,
+            epoch_number,
+            change,
+        })
+    }
+
+    fn apply_format_5(&mut self, name: &str, change: Change) -> CommandResult {
+        self.apply(Command::AuthoredV5 {
+            author: create_author(name),
             time: self.time,
             epoch_number: 0,
             change,
@@ -29,10 +39,7 @@ impl StateFixture {
     }
 
     fn open_as(&mut self, author: &str, name: &str) -> Result<VersionId, CallError> {
-        let (name, nonce) = (name.parse().unwrap(), [0; 3]);
-        let command = CatalogCommand::OpenWithNonce { name, nonce };
-        self.apply_change(author, Change::Catalog(command))
-            .map(get_opened_id)
+        (self.apply_change(author, create_opening(name))).map(get_opened_id)
     }
 
     fn remove_as(&mut self, author: &str, name: &str) -> CommandResult {
@@ -44,22 +51,51 @@ impl StateFixture {
     }
 
     fn set_as(&mut self, author: &str, dataset: &str, access: AccessChange) -> CommandResult {
-        let change = Change::Dataset {
-            dataset: dataset.to_owned(),
-            settings: SettingsChange::default(),
-            access,
-        };
-        self.apply_change(author, change)
+        self.apply_change(author, create_dataset_change(dataset, access))
     }
 
     fn get_owner(&self, dataset: &str) -> Option<String> {
         self.state.access.get_rules(dataset).owner
     }
 
-    fn list_granted_names(&self, version: VersionId) -> Option<NameSet> {
-        let table = self.state.access.build_grants();
-        Some(table.find_grant(version)?.names.clone())
+    /// Adds the announced grants to the `table` of a peer.
+    fn announce_grants(&self, table: &mut GrantTable) {
+        for grant in self.state.access.list_grants() {
+            let (certificate, signature) = Default::default();
+            table.insert_grant(SignedGrant {
+                grant,
+                certificate,
+                signature,
+            });
+        }
     }
+}
+
+fn create_author(name: &str) -> Author {
+    Author {
+        name: name.to_owned(),
+        is_scheduler: name == OPERATOR,
+    }
+}
+
+fn create_opening(name: &str) -> Change {
+    let (name, nonce) = (name.parse().unwrap(), [0; 3]);
+    Change::Catalog(CatalogCommand::OpenWithNonce { name, nonce })
+}
+
+fn create_dataset_change(dataset: &str, access: AccessChange) -> Change {
+    Change::Dataset {
+        dataset: dataset.to_owned(),
+        settings: SettingsChange::default(),
+        access,
+    }
+}
+
+/// Returns those of some names that read `ice` by `table`.
+fn list_readers(table: &GrantTable) -> String {
+    let Grant { rules, .. } = &table.get_grant("ice").unwrap().merged;
+    let names = ["ann", "bob", "cat", "dan", "eve"].into_iter();
+    Vec::from_iter(names.filter(|name| rules.check_reader(name, "ice").is_ok())).join(" ")
 }
 
 fn get_opened_id(applied: Applied) -> VersionId {
@@ -139,9 +175,12 @@ fn stored_name_has_no_owner_until_a_scheduler_credential_sets_one() {
     assert_eq!(fixture.get_owner("ocean"), None);
     assert_denied(fixture.set_as("ann", "ocean", create_owner_change("ann")));
     assert_denied(fixture.remove_as("bob", "ocean@v3"));
-    fixture.remove_as("bob", "ocean@v2").unwrap();
+    assert_denied(fixture.remove_as("bob", "ocean@v2"));
+    fixture
+        .remove_as(DEFAULT_PUBLISHER_NAME, "ocean@v2")
+        .unwrap();
     (fixture.set_as(OPERATOR, "ocean", create_owner_change("ann"))).unwrap();
-    assert_denied(fixture.remove_as("bob", "ocean@v1"));
+    assert_denied(fixture.remove_as(DEFAULT_PUBLISHER_NAME, "ocean@v1"));
     fixture.remove_as("ann", "ocean@v1").unwrap();
     // A name that only starts like a stored one is new.
     fixture.open_as("bob", "oce@v1").unwrap();
@@ -174,105 +213,119 @@ fn restriction_ends_the_publications_that_others_have_started() {
 }
 
 #[test]
-fn grants_cover_stored_new_and_removed_versions_under_every_id() {
+fn name_that_a_scheduler_credential_has_set_is_not_claimed() {
     let mut fixture = StateFixture::new();
-    (fixture.set_as(OPERATOR, "ocean", create_reader_change("cat"))).unwrap();
-    (fixture.set_as(OPERATOR, "ocean", create_owner_change("ann"))).unwrap();
-    let open_child = Change::Catalog(CatalogCommand::OpenChild {
-        name: "ocean@v2".parse().unwrap(),
-        nonce: [0; 3],
-        parent: Parent {
-            name: "ocean@v1".parse().unwrap(),
-            removed_paths: Vec::new(),
-        },
-        publication: None,
-    });
-    assert_denied(fixture.apply_change("cat", open_child.clone()));
-    let child = get_opened_id(fixture.apply_change("ann", open_child).unwrap());
-    let other = fixture.open_as("ann", "ocean-2@v1").unwrap();
+    (fixture.set_as(OPERATOR, "ice", create_publisher_change("bob"))).unwrap();
+    (fixture.set_as(OPERATOR, "air", AccessChange::default())).unwrap();
+    let stored = create_dataset_change("soil", create_publisher_change("bob"));
+    fixture.apply_format_5(OPERATOR, stored).unwrap();
 
-    for name in ["ocean@v1", "ocean@v2"] {
-        let revision = fixture.state.access.get_grant_revision();
-        fixture.remove_as("ann", name).unwrap();
-        fixture.state = cep_messages::decode(&cep_messages::encode(&fixture.state)).unwrap();
-
-        assert!(fixture.state.access.get_grant_revision() > revision);
-        for id in [
-            VERSION,
-            VERSION.with_cell_shift(20).select_all_files(),
-            child,
-        ] {
-            assert_eq!(fixture.list_granted_names(id), parse_names("ann cat"));
-        }
-        assert_eq!(fixture.list_granted_names(other), None);
+    for dataset in ["ice", "air", "soil"] {
+        fixture.open_as("bob", &format!("{dataset}@v1")).unwrap();
+        (fixture.set_as(OPERATOR, dataset, create_publisher_change(""))).unwrap();
+        assert_denied(fixture.set_as("bob", dataset, create_reader_change("bob")));
     }
-    let change = AccessChange {
-        readers: Some(None),
-        ..AccessChange::default()
-    };
-    fixture.set_as("ann", "ocean", change).unwrap();
-    assert!(fixture.state.access.build_grants().versions.is_empty());
 }
 
 #[test]
-fn peer_keeps_the_grants_that_a_restore_has_lost_until_the_readers_are_set() {
+fn entries_of_format_5_keep_their_results() {
     let mut fixture = StateFixture::new();
-    (fixture.set_as("ann", "ice", create_reader_change("cat eve"))).unwrap();
-    let backup = fixture.state.clone();
-    let lost = fixture.open_as("ann", "ice@v1").unwrap();
-    // The leader's clock is far ahead.
-    fixture.time += 1_000_000;
-    (fixture.set_as("ann", "ice", create_reader_change("cat"))).unwrap();
-    let mut known = fixture.state.access.build_grants();
-    (fixture.state, fixture.time) = (backup, 0);
-    let new = fixture.open_as("ann", "ice@v2").unwrap();
+    let access = AccessChange {
+        readers: Some(parse_names("cat")),
+        ..create_publisher_change("bob")
+    };
+    (fixture.apply_format_5(OPERATOR, create_dataset_change("ice", access))).unwrap();
+    let revision = fixture.state.access.get_grant_revision();
+    let (name, nonce) = ("ocean@v1".parse().unwrap(), 1);
 
+    (fixture.apply_format_5("bob", create_opening("ice@v1"))).unwrap();
+    (fixture.apply_format_5(
+        "bob",
+        Change::Catalog(CatalogCommand::Remove { name, nonce }),
+    ))
+    .unwrap();
+
+    assert_eq!(fixture.get_owner("ice").unwrap(), "bob");
+    assert_eq!(fixture.state.access.get_grant_revision(), revision + 1);
+}
+
+#[test]
+fn versions_do_not_change_the_grants_or_the_size_of_the_state() {
+    let mut fixture = StateFixture::new();
+    (fixture.set_as("ann", "ice", create_reader_change("cat"))).unwrap();
+    let before = cep_messages::encode(&fixture.state.access.grants);
+
+    for index in 0..100 {
+        fixture.open_as("ann", &format!("ice@v{index}")).unwrap();
+    }
+    fixture.remove_as("ann", "ice@v0").unwrap();
+
+    assert_eq!(cep_messages::encode(&fixture.state.access.grants), before);
+}
+
+#[test]
+fn each_rule_that_a_restore_has_lost_stays_until_it_is_set() {
     let all = AccessChange {
         readers: Some(None),
         ..AccessChange::default()
     };
     for (access, expected) in [
-        (AccessChange::default(), parse_names("ann cat")),
-        (create_reader_change("dan"), parse_names("ann dan")),
-        (all, None),
+        (AccessChange::default(), "ann cat"),
+        (create_publisher_change("dan"), "ann cat dan"),
+        (create_owner_change("dan"), "cat dan"),
+        (create_reader_change("dan"), "ann dan"),
+        (all, "ann bob cat dan eve"),
     ] {
-        let command = Command::Authored {
-            author: Author {
-                name: "ann".to_owned(),
-                is_scheduler: false,
-            },
-            time: 0,
-            epoch_number: 1,
-            change: Change::Dataset {
-                dataset: "ice".to_owned(),
-                settings: SettingsChange::default(),
-                access,
-            },
-        };
-        fixture.apply(command).unwrap();
-        let previous = known.clone();
-        known = known.merge_table(&fixture.state.access.build_grants());
+        for is_adopted_first in [false, true] {
+            let (mut fixture, mut known) = (StateFixture::new(), GrantTable::default());
+            let set_lists = |fixture: &mut StateFixture, readers, publishers| {
+                (fixture.set_as("ann", "ice", create_reader_change(readers))).unwrap();
+                (fixture.set_as("ann", "ice", create_publisher_change(publishers))).unwrap();
+            };
+            set_lists(&mut fixture, "cat eve", "bob");
+            let backup = fixture.state.clone();
+            // The leader's clock is far ahead.
+            fixture.time += 1_000_000;
+            set_lists(&mut fixture, "cat", "");
+            fixture.announce_grants(&mut known);
+            let lost = Change::AdoptGrant(fixture.state.access.get_grant("ice"));
+            (fixture.state, fixture.time) = (backup, 0);
+            let mut changes = [create_dataset_change("ice", access.clone()), lost];
+            changes.rotate_left(usize::from(is_adopted_first));
 
-        assert_eq!(known.merge_table(&previous), known);
-        for version in [lost, new] {
-            let names = known.find_grant(version).map(|grant| grant.names.clone());
-            assert_eq!(names, expected);
+            for change in changes {
+                fixture.apply_in_epoch(1, OPERATOR, change).unwrap();
+                fixture.announce_grants(&mut known);
+                assert!(!list_readers(&known).contains("eve") || expected.contains("eve"));
+            }
+
+            let mut new_peer = GrantTable::default();
+            fixture.announce_grants(&mut new_peer);
+            assert_eq!(list_readers(&known), expected);
+            assert_eq!(known, new_peer);
         }
     }
 }
 
 #[test]
-fn grants_of_removed_versions_are_bounded() {
+fn earlier_list_is_not_adopted_when_its_end_is_no_longer_announced() {
     let mut fixture = StateFixture::new();
-    (fixture.set_as("ann", "ice", create_reader_change(""))).unwrap();
-    let versions = Vec::from_iter((0..=MAX_REMOVED_VERSION_COUNT).map(|_| {
-        let version = fixture.open_as("ann", "ice@v1").unwrap();
-        fixture.remove_as("ann", "ice@v1").unwrap();
-        version
-    }));
+    (fixture.set_as("ann", "ice", create_reader_change("cat"))).unwrap();
+    let earlier = fixture.state.access.get_grant("ice");
+    let all = AccessChange {
+        readers: Some(None),
+        ..AccessChange::default()
+    };
+    let others = (0..MAX_UNRESTRICTED_GRANT_COUNT).map(|index| format!("other-{index}"));
+    for dataset in std::iter::once("ice".to_owned()).chain(others) {
+        fixture.set_as("ann", &dataset, all.clone()).unwrap();
+    }
 
-    let table = fixture.state.access.build_grants();
-    assert!(table.versions.keys().eq(&versions[1..]));
+    (fixture.apply_change(OPERATOR, Change::AdoptGrant(earlier))).unwrap();
+
+    let access = &fixture.state.access;
+    assert_eq!(access.list_grants().len(), MAX_UNRESTRICTED_GRANT_COUNT);
+    access.check_reader("eve", "ice").unwrap();
 }
 
 #[test]

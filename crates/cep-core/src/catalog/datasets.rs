@@ -1,8 +1,9 @@
 //! The versions that have one `NAME`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cep_layout::{VersionId, VersionName};
+use cep_messages::removals::RemovalChecksums;
 
 use super::Catalog;
 
@@ -26,15 +27,8 @@ impl Catalog {
                 .is_some()
     }
 
-    /// Returns the IDs of the open versions, the layers and the chains of `dataset`.
-    pub fn list_dataset_ids(&self, dataset: &str) -> BTreeSet<VersionId> {
-        let layers = (self.sealed.values()).filter(|it| it.info.name.get_dataset() == dataset);
-        let chains = (self.chains.members.iter())
-            .filter(|(_, members)| members[0].info.name.get_dataset() == dataset);
-        (iter_dataset(&self.ids, dataset).copied())
-            .chain(layers.map(|layer| layer.info.id))
-            .chain(chains.map(|(&root, _)| root))
-            .collect()
+    pub fn compute_removal_checksums(&self) -> RemovalChecksums {
+        self.removed_digests.values().collect()
     }
 
     /// Returns the dataset of the layer or the chain that `version` names in any form.

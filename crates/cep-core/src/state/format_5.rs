@@ -3,7 +3,7 @@
 use cep_messages::revocation::Revocations;
 use serde::Deserialize;
 
-use crate::access::AccessState;
+use crate::access::AccessStateV5;
 use crate::catalog::Catalog;
 use crate::nodes::NodeTable;
 use crate::requests::RequestTable;
@@ -16,7 +16,7 @@ pub struct ClusterStateV5 {
     nodes: NodeTable,
     requests: RequestTable,
     revoked_credentials: Revocations,
-    access: AccessState,
+    access: AccessStateV5,
 }
 
 impl From<ClusterStateV5> for ClusterState {
@@ -26,7 +26,7 @@ impl From<ClusterStateV5> for ClusterState {
             nodes: state.nodes,
             requests: state.requests,
             revoked_credentials: state.revoked_credentials,
-            access: state.access,
+            access: state.access.into(),
             ..Self::default()
         }
     }

@@ -1,9 +1,7 @@
 //! Describes and searches the rows of the request table.
 
-use std::sync::Arc;
-
 use cep_layout::{PeerId, RequestId};
-use cep_messages::access::GrantTable;
+use cep_messages::access::{GrantTable, parse_dataset};
 use cep_messages::admin::{
     MAX_ORIGIN_LENGTH, RequestState, RequestStatus, WorkerOrigin, truncate_message,
 };
@@ -23,8 +21,8 @@ pub struct OriginTable {
     errors: FxHashMap<RequestId, (PeerId, String)>,
     /// The size at which the entries of dropped requests are next removed.
     pruning_size: usize,
-    /// The errors of the versions in this table are neither shown nor searched.
-    pub grants: Arc<GrantTable>,
+    /// The errors of the datasets with a list of readers are neither shown nor searched.
+    pub grants: GrantTable,
 }
 
 impl OriginTable {
@@ -104,8 +102,8 @@ impl OriginTable {
             return None;
         }
         let (peer, error) = self.errors.get(&record.registration.request)?;
-        let grant = self.grants.find_grant(record.registration.version);
-        (*peer == record.peer).then_some(grant.map_or(error, |_| HIDDEN_ERROR))
+        let is_hidden = (self.grants).has_readers(parse_dataset(&record.version_name));
+        (*peer == record.peer).then_some(if is_hidden { HIDDEN_ERROR } else { error })
     }
 
     /// Returns whether each of `words`, which are in lower case, occurs in the ID, owner, version, state,

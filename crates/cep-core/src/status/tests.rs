@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cep_layout::{
     Extent, GROUP_BYTES, Manifest, ManifestBuilder, NodeId, Pattern, RangeSet, RequestId,
 };
-use cep_messages::access::{Grant, GrantTable};
+use cep_messages::access::{Grant, KnownGrant};
 use cep_messages::admin::{Availability, MAX_OVERVIEW_LOST_RANGES, MAX_OVERVIEW_VERSIONS};
 use cep_messages::dispatch::Holdings;
 use cep_messages::log::RequestCommand;
@@ -545,16 +545,15 @@ fn error_belongs_to_one_incarnation_of_the_owner_and_is_truncated_or_hidden() {
         draft.overview.match_count
     };
     assert_eq!(count_matches(&origins), Some(1));
-    origins.grants = Arc::new(GrantTable {
-        public_datasets: Default::default(),
-        revision: 1,
-        grants: vec![Grant {
-            revision: 1,
-            dataset: "ocean".to_owned(),
-            names: [OWNER.to_owned()].into(),
-        }],
-        versions: [(VERSION, 0)].into(),
-    });
+    let mut merged = Grant {
+        dataset: "ocean".to_owned(),
+        ..Grant::default()
+    };
+    merged.rules.readers = Some([OWNER.to_owned()].into());
+    let sources = Vec::new();
+    origins.grants = [Arc::new(KnownGrant { merged, sources })]
+        .into_iter()
+        .collect();
     assert_eq!(count_matches(&origins), Some(0));
     assert!(
         origins

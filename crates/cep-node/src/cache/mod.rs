@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId};
+use cep_layout::{RangeSet, SegmentId, SegmentRecord, VersionId, VersionName};
 use cep_messages::cache::{
     CacheCommand, CacheReport, CacheSize, Chunk, MAX_LISTED_LINE_COUNT, get_line_shift,
     iter_chunk_indexes,
@@ -56,6 +56,7 @@ const IDLE_TIME_RESOLUTION_S: u64 = 5;
 /// A segment and its holders.
 struct Segment {
     version: VersionId,
+    name: VersionName,
     line_shift: u32,
     record: SegmentRecord,
     replicas: Replicas,
@@ -132,6 +133,8 @@ pub(crate) struct Cache {
     client: SchedulerClient,
     pool: Pool,
     segments: Mutex<LruCache<(VersionId, SegmentId), SegmentLookup>>,
+    /// The names of the versions that were last read. They outlast `segments`, for the pending responses.
+    names: Mutex<LruCache<VersionId, VersionName>>,
     memory: Mutex<Memory>,
     buffers: BufferPool,
     load_times: Mutex<LruCache<Chunk, Instant>>,
@@ -145,6 +148,10 @@ pub(crate) struct Cache {
 impl CacheOrigin for Cache {
     fn get_demand(&self) -> &Demand {
         &self.demand
+    }
+
+    fn find_version_name(&self, version: VersionId) -> Option<VersionName> {
+        self.names.lock().peek(&version).cloned()
     }
 
     fn read_blocks(self: Arc<Self>, pull: &Pull) -> BoxFuture<'_, Vec<(BlockOutcome, Vec<u8>)>> {
@@ -170,6 +177,7 @@ impl Cache {
             pool,
             client,
             segments: Mutex::new(LruCache::new(MAX_SEGMENT_COUNT)),
+            names: Mutex::new(LruCache::new(MAX_SEGMENT_COUNT)),
             memory: Mutex::new(Memory {
                 chunks: LruCache::unbounded(),
                 used_bytes: 0,
@@ -252,6 +260,7 @@ impl Cache {
         let Some(segment) = self.find_segment(version, request.segment).await else {
             return (BlockOutcome::absent(Absence::NotHeld), Vec::new());
         };
+        self.names.lock().put(version, segment.name.clone());
         let leaves = get_leaves(&Tree::new(&segment.record.extent).get_offsets(&request.leaves));
         let reads = iter_chunk_indexes(&leaves).map(|index| {
             let chunk = Chunk {
@@ -281,6 +290,7 @@ impl Cache {
             let record = page.segments.pop()?;
             Some(Arc::new(Segment {
                 version,
+                name: page.version.name.clone(),
                 line_shift: get_line_shift(page.version.cell_shift),
                 replicas: Replicas::new(&record.holders, &page, self.client.get_location()),
                 record,

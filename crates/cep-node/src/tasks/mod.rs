@@ -216,7 +216,7 @@ impl TaskRunner {
         task: Task,
         processed_bytes: Arc<AtomicU64>,
     ) -> Result<TaskOutput, Error> {
-        if (task.get_added_version()).is_some_and(|version| self.grant_file.has_grant(version)) {
+        if task.get_added_version().is_some() && self.grant_file.has_any_readers() {
             let file = self.grant_file.clone();
             self.write(move |_| file.store_known()).await?;
         }

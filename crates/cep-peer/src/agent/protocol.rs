@@ -99,6 +99,8 @@ pub struct BlockHeader {
 pub struct ReadRequest {
     pub id: u64,
     pub version: VersionId,
+    /// It decides whether the task may read, and finds only the blocks that were cached for its dataset.
+    pub name: cep_layout::VersionName,
     /// See [`cep_layout::VersionInfo::get_catalog_id`].
     pub catalog_id: VersionId,
     pub segment: SegmentRecord,

@@ -282,6 +282,7 @@ async fn read_from_agent(
     let build_request = |id| ReadRequest {
         id,
         version: file.location.version,
+        name: file.location.name.clone(),
         catalog_id: file.location.catalog_id,
         segment: record.clone(),
         holders: Vec::from_iter(

@@ -4,11 +4,15 @@
 //! of date. A read that fails at its holders marks its files as stale. Their locations stay in use
 //! until a leader has replaced them.
 
+mod removals;
+
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path};
+use cep_layout::{
+    Hash, SegmentRecord, Selection, SelectionItem, VersionId, VersionName, trim_path,
+};
 use cep_messages::cache::get_line_shift;
 use cep_messages::catalog::{PathEntry, RecordPage, Resolution};
 use cep_session::{Error, ErrorKind, SchedulerClient, catalog, describe_wrong_reply};
@@ -20,6 +24,7 @@ use rustc_hash::FxHashMap;
 use super::ClientError;
 use crate::pool::Replicas;
 use crate::transfer::Holders;
+use removals::RemovalWatcher;
 
 /// The limit of the cached paths, including those that do not exist.
 const MAX_CACHED_PATH_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 16).unwrap();
@@ -29,6 +34,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A file or directory, and where its bytes are.
 pub(super) struct Location {
     pub version: VersionId,
+    pub name: VersionName,
     pub digest: blake3::Hash,
     pub catalog_id: VersionId,
     /// A direct block lies within one line, so that it has one cache.
@@ -67,15 +73,30 @@ struct CacheEntry {
 
 pub(super) struct Locations {
     scheduler: SchedulerClient,
-    cache: Mutex<LruCache<String, CacheEntry>>,
+    cache: Arc<Mutex<LruCache<String, CacheEntry>>>,
+    removals: RemovalWatcher,
 }
 
 impl Locations {
     pub fn new(scheduler: SchedulerClient) -> Self {
         let mut cache = LruCache::unbounded();
         cache.resize(MAX_CACHED_PATH_COUNT);
-        let cache = Mutex::new(cache);
-        Self { scheduler, cache }
+        let cache = Arc::new(Mutex::new(cache));
+        let shared_cache = cache.clone();
+        let forget_version = move |version: &VersionName| {
+            let (mut cache, prefix) = (shared_cache.lock(), build_key(version, ""));
+            let keys = cache.iter().map(|(key, _): (&String, _)| key);
+            for key in Vec::from_iter(keys.filter(|key| key.starts_with(&prefix)).cloned()) {
+                cache.pop(&key);
+            }
+        };
+        let removals =
+            RemovalWatcher::start(scheduler.clone(), MAX_CACHED_PATH_COUNT, forget_version);
+        Self {
+            scheduler,
+            cache,
+            removals,
+        }
     }
 
     pub async fn find_one(
@@ -181,13 +202,15 @@ impl Locations {
 
     /// Fetches the locations of `paths`, and caches them.
     async fn update(&self, version: &VersionName, paths: &[&str]) -> Result<Vec<Lookup>, Error> {
+        let checksums = self.removals.get_checksums();
         let result = self.fetch(version, paths).await;
         let (mut cache, keys) = (
             self.cache.lock(),
             paths.iter().map(|path| build_key(version, path)),
         );
         match &result {
-            Ok(lookups) => {
+            Ok((digest, lookups)) => {
+                self.removals.record_lookup(version, *digest, &checksums);
                 for (key, lookup) in keys.zip(lookups.iter().cloned()) {
                     let is_stale = false;
                     cache.put(key, CacheEntry { lookup, is_stale });
@@ -198,10 +221,15 @@ impl Locations {
             }
             Err(_) => {}
         }
-        result
+        result.map(|(_, lookups)| lookups)
     }
 
-    async fn fetch(&self, version: &VersionName, paths: &[&str]) -> Result<Vec<Lookup>, Error> {
+    /// Returns the version's digest, and the location of each of `paths`.
+    async fn fetch(
+        &self,
+        version: &VersionName,
+        paths: &[&str],
+    ) -> Result<(Hash, Vec<Lookup>), Error> {
         let paths: Vec<String> = paths.iter().map(|&path| path.to_owned()).collect();
         let scheduler = self.scheduler.limit_total_wait(Duration::ZERO);
         let mut resolution = catalog::resolve(&scheduler, version, &paths).await?;
@@ -222,7 +250,10 @@ impl Locations {
             ))
         };
         let entries = resolution.entries.into_iter();
-        Ok(entries.map(|entry| entry.map(locate)).collect())
+        Ok((
+            resolution.version.digest,
+            entries.map(|entry| entry.map(locate)).collect(),
+        ))
     }
 }
 
@@ -265,6 +296,7 @@ fn build_location(
         });
     Location {
         version: records.version.id,
+        name: records.version.name.clone(),
         digest: records.version.digest.into(),
         catalog_id: records.version.get_catalog_id(),
         line_shift: get_line_shift(records.version.cell_shift),

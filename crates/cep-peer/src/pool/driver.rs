@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cep_core::monitor::{CHECK_INTERVAL, MonitorAction};
 use cep_core::source_choice::Source;
-use cep_messages::access::SignedGrants;
+use cep_messages::access::{GrantList, GrantTable};
 use cep_messages::cache::Site;
 use cep_messages::pull::{FromSource, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, ToSource};
 use cep_transport::executor::{has_pending_job, spawn_connection};
@@ -147,13 +147,17 @@ impl Driver {
         self.dispatch(|state, now| state.handle_failure(now, key, &error));
     }
 
-    /// Learns the `grants` by which a source has refused a pull. Returns a later table for that source.
-    fn exchange_grants(&self, grants: &SignedGrants) -> Option<Box<SignedGrants>> {
-        self.endpoint.add_relayed_grants(grants.clone());
-        let own = Box::new(self.endpoint.grants().get_known().signed.clone());
-        // The certificate and the signature need less than the rest of a frame.
-        let fits_frame = own.table.len() < MAX_REQUEST_FRAME_BYTES - 4096;
-        (own.revision > grants.revision && fits_frame).then_some(own)
+    /// Learns the `grants` by which a source has refused a pull. Returns the later ones of that dataset.
+    fn exchange_grants(&self, grants: &GrantList) -> Option<GrantList> {
+        let (grants, mut of_source) = (grants.clone().into_grants(), GrantTable::default());
+        self.endpoint.add_relayed_grants(&grants);
+        let own = self.endpoint.grants().get_known().table.clone();
+        let own = own.get_grant(&grants.first()?.grant.dataset)?;
+        (grants.into_iter()).for_each(|signed| _ = of_source.insert_grant(signed));
+        let later = (own.sources.iter()).filter(|it| of_source.is_outdated_by(&it.grant));
+        let later = GrantList::from_iter(later);
+        let fits_frame = cep_messages::encode(&later).len() < MAX_REQUEST_FRAME_BYTES;
+        (!later.is_empty() && fits_frame).then_some(later)
     }
 
     /// Connects, and runs until the connection fails. No slowness of the source or of a reader ends it.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cep_core::worker::Worker;
-use cep_layout::{PeerId, SegmentRecord, Selection, VersionId};
+use cep_layout::{PeerId, SegmentRecord, Selection, VersionInfo};
 use cep_messages::catalog::RecordPage;
 use cep_messages::dispatch::{StageCommand, WorkerCommand, WorkerReport};
 use cep_messages::session::{Registration, Report};
@@ -51,7 +51,7 @@ pub struct Attachment {
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
     client: SchedulerClient,
     server: Option<RangeServer>,
-    catalog_id: VersionId,
+    version: VersionInfo,
     selection: Arc<Selection>,
     refresh: JoinSet<Option<RecordPage>>,
     /// Has a task while an agent pulls for the request, or may do so again.
@@ -72,7 +72,7 @@ impl Attachment {
             events,
             client,
             server,
-            catalog_id: query.layout.version().get_catalog_id(),
+            version: query.layout.version().clone(),
             selection: query.layout.selection().clone(),
             holders: query.holders.clone(),
             refresh: JoinSet::new(),
@@ -117,7 +117,7 @@ impl Attachment {
                             server.set_download_rate(worker.get_download_rate());
                         }
                     });
-                    let access = self.client.check_access(self.catalog_id);
+                    let access = self.client.check_access(&self.version.name);
                     Some(access.map_or_else(AttachmentEvent::Failed, |()| AttachmentEvent::Advanced))
                 }
             };
@@ -214,7 +214,7 @@ impl Attachment {
             return;
         }
         let (client, selection) = (self.client.clone(), self.selection.clone());
-        let version = self.catalog_id;
+        let version = self.version.get_catalog_id();
         self.refresh.spawn(async move {
             catalog::fetch_records(&client, version, &selection)
                 .await

@@ -38,7 +38,7 @@ pub(super) fn sign_stored_grants(endpoint: &Endpoint, storage: &Storage) {
         }
     });
     if state.access.get_grant_revision() == confirmed {
-        (endpoint.grants()).add_own(confirmed, || state.access.build_grants());
+        (endpoint.grants()).sign_table(confirmed, || state.access.list_grants());
     }
 }
 

@@ -18,16 +18,26 @@ use super::{
 };
 
 /// The first bytes of the encoded commands that can revoke. They save decoding most others.
-static REVOCATION_TAGS: LazyLock<[u8; 3]> = LazyLock::new(|| {
-    let (name, time) = (String::new(), 0);
-    let authored = Command::Authored {
-        author: Author {
+static REVOCATION_TAGS: LazyLock<[u8; 4]> = LazyLock::new(|| {
+    let (name, time, epoch_number) = (String::new(), 0, 0);
+    let (author, change) = (
+        Author {
             name: name.clone(),
             is_scheduler: true,
         },
+        Change::ForgetNode(Default::default()),
+    );
+    let authored_v5 = Command::AuthoredV5 {
+        author: author.clone(),
         time,
-        epoch_number: 0,
-        change: Change::ForgetNode(Default::default()),
+        epoch_number,
+        change: change.clone(),
+    };
+    let authored = Command::Authored {
+        author,
+        time,
+        epoch_number,
+        change,
     };
     let once = Command::Once {
         operation: OperationId([0; 16]),
@@ -35,8 +45,13 @@ static REVOCATION_TAGS: LazyLock<[u8; 3]> = LazyLock::new(|| {
         is_final: true,
         command: Box::new(authored.clone()),
     };
-    [authored, once, Command::RevokeCredentials { name, time }]
-        .map(|it| cep_messages::encode(&it)[0])
+    [
+        authored_v5,
+        authored,
+        once,
+        Command::RevokeCredentials { name, time },
+    ]
+    .map(|it| cep_messages::encode(&it)[0])
 });
 
 /// Adds the revocations in the snapshot and in the whole log of `storage` to `endpoint`.
@@ -55,11 +70,9 @@ pub(super) fn enforce_revocation(endpoint: &Endpoint, entry: &Entry) {
             .first()
             .is_some_and(|tag| REVOCATION_TAGS.contains(tag))
         && let Ok(command) = cep_messages::decode::<Command>(bytes)
-        && let Command::RevokeCredentials { name, time }
-        | Command::Authored {
-            change: Change::RevokeCredentials { name, time },
-            ..
-        } = command.get_inner()
+        && let (Command::RevokeCredentials { name, time }, _)
+        | (_, Some(Change::RevokeCredentials { name, time })) =
+            (command.get_inner(), command.get_change())
         && endpoint.watch_revocations().borrow().has_capacity_for(name)
     {
         let mut revocations = Revocations::default();

@@ -66,7 +66,7 @@ impl Sessions {
     pub async fn get_status(&self, search: &str) -> SchedulerStatus {
         let mut status = self.build_status(search, Duration::MAX).await;
         let table = self.get_grants().table;
-        hide_file_names(&mut status.overview, |id| table.find_grant(id).is_none());
+        hide_file_names(&mut status.overview, |name| !table.has_readers(name));
         status
     }
 
@@ -159,7 +159,7 @@ impl Sessions {
                 status.overview.versions =
                     status.overview.iter_listed_versions().cloned().collect();
                 let grants = self.get_grants();
-                let is_readable = |id| grants.check_reader(identity, id).is_ok();
+                let is_readable = |dataset: &str| grants.check_reader(identity, dataset).is_ok();
                 hide_file_names(&mut status.overview, is_readable);
                 Ok(AdminReply::Status(Box::new(status)))
             }

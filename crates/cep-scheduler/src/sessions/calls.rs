@@ -36,25 +36,18 @@ impl Sessions {
         let proposer = Box::pin(proposer).await?;
         // The first attempt may have ended the caller's own right.
         if let Some(result) = proposer.find_earlier_result()? {
-            return Box::pin(self.resume_call(client, call, result))
-                .await
-                .map(Some);
+            return Box::pin(self.resume_call(call, result)).await.map(Some);
         }
         let result = self.execute_new_call(client, route, call, &proposer).await;
         result.map_err(|error| proposer.convert_error(error))
     }
 
     /// Answers a repetition of `call`, whose final command has had `result`.
-    async fn resume_call(
-        &self,
-        client: &Client,
-        call: Call,
-        result: Applied,
-    ) -> Result<Reply, CallError> {
+    async fn resume_call(&self, call: Call, result: Applied) -> Result<Reply, CallError> {
         Ok(match (call, result) {
             (Call::Catalog(call, _), result) => {
                 let reply = self.0.catalog.resume_call(call, result).await?;
-                self.send_grants(client);
+                self.sign_grants();
                 Reply::Catalog(Box::new(reply))
             }
             (_, Applied::Revoked(time)) => Reply::Admin(AdminReply::Revoked(time)),
@@ -129,7 +122,7 @@ impl Sessions {
                 if !matches!(right, Some(Right::Publish(_))) || result.is_err() {
                     check_right()?;
                 }
-                self.send_grants(client);
+                self.sign_grants();
                 return Ok(Some(Reply::Catalog(Box::new(result?))));
             }
             Call::Admin(call, _) => {

@@ -41,8 +41,6 @@ pub(super) struct Outgoing {
 pub(super) struct Client {
     pub identity: Identity,
     pub address: SocketAddr,
-    /// The revision of the last grants that were queued, and whether they were complete.
-    pub sent_grants: parking_lot::Mutex<(cep_messages::access::GrantRevision, bool)>,
     pub(super) queue: mpsc::Sender<Outgoing>,
     pub(super) overflow: Notify,
 }

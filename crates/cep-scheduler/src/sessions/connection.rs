@@ -7,19 +7,19 @@ use std::time::Duration;
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::NodeId;
 use cep_messages::liveness::{ListAssembler, NODE_HEARTBEAT_INTERVAL};
-use cep_messages::revocation::Revocations;
 use cep_messages::session::{
     FromScheduler, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, Leadership, MAX_CALL_WEIGHT, MAX_FRAME_BYTES,
     MAX_QUEUED_MESSAGES, NO_SESSION, Notice, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
 };
 use cep_transport::{
     Connection, Error, FrameReader, Role, SharedStream, read_unless_idle, set_path_timeout,
-    write_with_heartbeats,
+    write_with_announcements,
 };
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::Sessions;
+use super::announcer::StateAnnouncer;
 use super::client::Client;
 use super::liveness::Watches;
 use super::table::SessionTable;
@@ -46,7 +46,6 @@ pub(super) async fn serve_connection(
     let client = Arc::new(Client {
         identity,
         address,
-        sent_grants: parking_lot::Mutex::default(),
         queue,
         overflow: Notify::new(),
     });
@@ -60,13 +59,16 @@ pub(super) async fn serve_connection(
         }
     };
     let heartbeat = FromScheduler::Notice(NO_SESSION, Notice::Heartbeat);
+    let mut leadership_changes = leadership.clone();
+    // It precedes all announcements, since its epoch decides whether the client accepts them.
+    let initial = leadership_changes.borrow_and_update().clone();
+    writer.queue(&FromScheduler::Leadership(initial))?;
+    let (mut announcer, confirm_terms) = StateAnnouncer::new(sessions, &client.identity);
     tokio::select! {
         biased;
-        () = announce_leadership(&client, leadership.clone()) => Ok(()),
-        () = announce_revocations(&client, sessions.0.endpoint.watch_revocations()) => Ok(()),
-        () = sessions.announce_grants(&client) => Ok(()),
-        () = announce_node_addresses(&client, sessions) => Ok(()),
-        result = write_with_heartbeats(&mut writer, &mut outgoing, heartbeat, get_interval) => result,
+        () = announce_leadership(&client, leadership_changes) => Ok(()),
+        () = confirm_terms => Ok(()),
+        result = write_with_announcements(&mut writer, &mut outgoing, &mut announcer, heartbeat, get_interval) => result,
         result = read_messages(sessions, &client, &mut reader, &stream) => result,
         () = client.overflow.notified() => {
             Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
@@ -75,38 +77,10 @@ pub(super) async fn serve_connection(
 }
 
 async fn announce_leadership(client: &Client, mut leadership: watch::Receiver<Leadership>) {
-    leadership.mark_changed();
     while leadership.changed().await.is_ok() {
         client.send(FromScheduler::Leadership(
             leadership.borrow_and_update().clone(),
         ));
-    }
-}
-
-async fn announce_revocations(client: &Client, mut revocations: watch::Receiver<Revocations>) {
-    if !revocations.borrow().is_empty() {
-        revocations.mark_changed();
-    }
-    while revocations.changed().await.is_ok() {
-        let revocations = revocations.borrow_and_update().clone();
-        client.send(FromScheduler::Revocations(revocations));
-    }
-}
-
-async fn announce_node_addresses(client: &Client, sessions: &Sessions) {
-    let mut addresses = sessions.0.catalog.watch_node_addresses();
-    let mut leadership = sessions.0.raft.watch_leadership();
-    loop {
-        let known = addresses.borrow_and_update().clone();
-        // Nodes keep only the leader's table current.
-        if leadership.borrow_and_update().is_serving && !known.is_empty() {
-            client.send(FromScheduler::NodeAddresses(known));
-        }
-        tokio::select! {
-            Ok(()) = addresses.changed() => {}
-            Ok(()) = leadership.changed() => {}
-            else => return,
-        }
     }
 }
 
@@ -186,6 +160,20 @@ async fn read_messages(
                     client.address.ip()
                 );
                 sessions.0.raft.record_epoch_refusal(&peer, epoch);
+            }
+            ToScheduler::OfferGrants(grants) => {
+                // The weight of a call with a large message.
+                let slot = call_slots
+                    .clone()
+                    .acquire_many_owned(MAX_CALL_WEIGHT as u32 / 64);
+                let (slot, sessions, client) = (slot.await, sessions.clone(), client.clone());
+                // It outlasts the connection, which may be that of a brief command.
+                tokio::spawn(async move {
+                    if let Err(error) = sessions.adopt_grants(&client, grants).await {
+                        tracing::debug!("cannot adopt the offered grants: {error}");
+                    }
+                    drop(slot);
+                });
             }
             ToScheduler::Close(key) => {
                 table.close_session(key);

@@ -1,11 +1,14 @@
-//! Signs the grants of the applied state, and sends them to the clients.
+//! Signs the grants of the applied state, and adopts those that a restore has lost.
 
 use std::convert::Infallible;
 
-use cep_messages::session::FromScheduler;
+use cep_messages::access::{GrantList, SignedGrant};
+use cep_messages::log::{Change, Command};
+use cep_messages::session::{CallError, FromScheduler};
 
 use super::Sessions;
 use super::client::Client;
+use crate::proposer::Proposer;
 
 impl Sessions {
     /// Adds each applied table to the endpoint, from which the connections announce it.
@@ -18,42 +21,58 @@ impl Sessions {
         }
     }
 
-    /// Makes the endpoint's table at least as recent as the applied state.
+    /// Makes the endpoint's table at least as recent as the applied state. Each connection sends the
+    /// change before any message that is queued later.
     pub(super) fn sign_grants(&self) {
         self.0.raft.read(|state| {
             let (access, grants) = (&state.access, self.0.endpoint.grants());
-            grants.add_own(access.get_grant_revision(), || access.build_grants());
+            grants.sign_table(access.get_grant_revision(), || access.list_grants());
         });
     }
 
-    /// Queues the grants for `client`, unless it has them. On the leader, they are those of the applied state.
-    pub(super) fn send_grants(&self, client: &Client) {
-        // First, since a replica that serves has applied all that is committed.
-        let is_serving = self.0.raft.watch_leadership().borrow().is_serving;
-        if is_serving {
-            self.sign_grants();
+    /// Adopts the later fields of the `offered` grants, and sends `client` those that it has outdated ones of.
+    /// It fails only if this replica stops serving, and the client then offers them to the next leader.
+    pub(super) async fn adopt_grants(
+        &self,
+        client: &Client,
+        offered: GrantList,
+    ) -> Result<(), CallError> {
+        let (raft, endpoint) = (&self.0.raft, &self.0.endpoint);
+        let (_guard, mut later) = (self.0.adoption_lock.lock().await, Vec::new());
+        let mut has_adopted = false;
+        for signed in offered.into_grants() {
+            let SignedGrant { grant: offer, .. } = &signed;
+            let mut grant = raft.read(|state| state.access.get_grant(&offer.dataset));
+            if offer.revisions.has_later_field(&grant.revisions) {
+                if endpoint.verify_grant(&signed) {
+                    grant.merge_later_fields(offer);
+                    let proposer = Proposer::for_leader(raft.clone());
+                    proposer.propose_change(Change::AdoptGrant(grant)).await?;
+                    tracing::warn!(
+                        "adopted the rules of dataset {} from {:?}, since a restore has lost them",
+                        offer.dataset,
+                        client.identity.name
+                    );
+                    has_adopted = true;
+                }
+            } else if grant.revisions.has_later_field(&offer.revisions)
+                && raft.get_leadership().is_serving
+            {
+                later.push(endpoint.grants().sign_grant(grant));
+            }
+            tokio::task::consume_budget().await;
         }
-        let mut sent = client.sent_grants.lock();
-        let known = self.0.endpoint.grants().get_known();
-        let (revision, is_complete) = (known.signed.revision, is_serving || sent.1);
-        if std::mem::replace(&mut *sent, (revision, is_complete)) != (revision, is_complete) {
+        if !later.is_empty() {
+            let (grants, is_complete) = (later.iter().collect(), false);
             client.send(FromScheduler::Grants {
-                grants: Box::new(known.signed.clone()),
+                grants,
                 is_complete,
             });
         }
-    }
-
-    pub(super) async fn announce_grants(&self, client: &Client) {
-        let mut grants = self.0.endpoint.grants().watch_changes();
-        let mut leadership = self.0.raft.watch_leadership();
-        loop {
-            self.send_grants(client);
-            tokio::select! {
-                Ok(()) = grants.changed() => {}
-                Ok(()) = leadership.changed() => {}
-                else => return,
-            }
+        if has_adopted {
+            let revision = raft.read(|state| state.access.get_grant_revision());
+            raft.propose(Command::ConfirmGrants(revision)).await?;
         }
+        Ok(())
     }
 }

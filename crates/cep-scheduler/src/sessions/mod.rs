@@ -6,6 +6,7 @@
 //! [`liveness`] of peers is measured by the connections, outside that thread.
 
 mod admin;
+mod announcer;
 mod calls;
 mod client;
 mod connection;
@@ -50,6 +51,8 @@ struct Shared {
     /// Held while copies are counted, which may outlast the status that needs them.
     counting_lock: Arc<tokio::sync::Mutex<()>>,
     repair_status: Arc<parking_lot::Mutex<cep_messages::repair::RepairStatus>>,
+    /// Held while offered grants are compared and committed, since many peers offer the same.
+    adoption_lock: tokio::sync::Mutex<()>,
     /// Whether the replica has been ready since its start. Until then its state may be a snapshot.
     was_ready: AtomicBool,
 }
@@ -74,6 +77,7 @@ impl Sessions {
             copy_cache: Arc::default(),
             counting_lock: Arc::default(),
             repair_status: Arc::default(),
+            adoption_lock: tokio::sync::Mutex::default(),
             was_ready: AtomicBool::new(false),
         })))
     }

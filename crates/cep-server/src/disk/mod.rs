@@ -79,6 +79,10 @@ pub(super) struct DiskSource {
 }
 
 impl DiskSource {
+    pub fn get_store(&self) -> &HolderStore {
+        &self.store
+    }
+
     pub fn start(store: Arc<HolderStore>, disk_timeout: Duration) -> std::io::Result<Self> {
         let calls = Calls::new(disk_timeout);
         Ok(Self {

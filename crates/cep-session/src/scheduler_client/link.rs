@@ -26,6 +26,9 @@ pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
 /// How long a link to a replica of an earlier epoch tries to say why it closes.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The limit of the grants in one message to the leader.
+const MAX_OFFERED_GRANT_COUNT: usize = 1024;
+
 type CallResult = Result<Reply, CallError>;
 
 /// What a link delivers to a session, in the order of arrival.
@@ -183,15 +186,18 @@ impl Link {
         self: &Arc<Self>,
         endpoint: &Endpoint,
         reader: &mut FrameReader,
-        report_leadership: impl Fn(&Arc<Self>, Leadership),
+        accept_leadership: impl Fn(&Arc<Self>, Leadership) -> bool,
     ) -> Result<(), Error> {
+        let mut is_accepted = false;
         loop {
             match self.read_message(reader).await? {
                 FromScheduler::Leadership(leadership) => {
                     self.is_serving
                         .store(leadership.is_serving, Ordering::Relaxed);
-                    report_leadership(self, leadership);
+                    is_accepted = accept_leadership(self, leadership);
                 }
+                // The leader of a replaced epoch confirms no table.
+                FromScheduler::Grants { .. } if !is_accepted => {}
                 message => self.route_message(endpoint, message),
             }
         }
@@ -220,8 +226,21 @@ impl Link {
             FromScheduler::Revocations(revocations) => endpoint.add_revocations(&revocations),
             FromScheduler::Grants {
                 grants,
-                is_complete,
-            } => endpoint.grants().add_trusted(*grants, is_complete),
+                is_complete: false,
+            } => endpoint.grants().add_trusted(grants.into_grants()),
+            FromScheduler::Grants {
+                grants,
+                is_complete: true,
+            } => {
+                for later in endpoint
+                    .grants()
+                    .add_confirmed(grants)
+                    .chunks(MAX_OFFERED_GRANT_COUNT)
+                {
+                    self.send(ToScheduler::OfferGrants(later.iter().collect()));
+                }
+            }
+            FromScheduler::Removals(checksums) => endpoint.set_removals(checksums),
             FromScheduler::NodeAddresses(nodes) => endpoint.locator().add_addresses(nodes),
             FromScheduler::Notice(key, notice) => self.deliver(key, SessionInput::Notice(notice)),
             FromScheduler::Leadership(_)
@@ -294,9 +313,11 @@ pub(super) async fn run_link(
     let report_accepted = |link: &Arc<Link>, leadership: Leadership| {
         known_epoch.handle_leadership(&leadership);
         announced_epoch.send_replace(Some(leadership.epoch));
-        if known_epoch.get().accepts(leadership.epoch) {
+        let is_accepted = known_epoch.get().accepts(leadership.epoch);
+        if is_accepted {
             report_leadership(link, leadership);
         }
+        is_accepted
     };
     let mut is_refused = false;
     let result = tokio::select! {

@@ -206,8 +206,8 @@ impl ReplicaAddresses {
                     if let FromScheduler::Revocations(revocations) = &message {
                         self.endpoint().add_revocations(revocations);
                     }
-                    if let FromScheduler::Grants { grants, is_complete } = &message {
-                        self.endpoint().grants().add_trusted((**grants).clone(), *is_complete);
+                    if let FromScheduler::Grants { grants, .. } = &message {
+                        self.endpoint().grants().add_trusted(grants.clone().into_grants());
                     }
                     if let FromScheduler::Leadership(leadership) = &message {
                         self.known_epoch().handle_leadership(leadership);

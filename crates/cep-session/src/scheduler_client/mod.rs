@@ -22,11 +22,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
-use cep_layout::{Hash, Location, VersionId, VersionInfo, VersionName};
+use cep_layout::{Hash, Location, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::operation::{Attempt, OperationId};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Reply};
-use cep_transport::{Config, Endpoint, SchedulerAddress};
+use cep_transport::{Config, Endpoint, GrantCoverage, SchedulerAddress};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -155,13 +155,13 @@ impl SchedulerClient {
     }
 
     /// Fails if the grants that this process knows deny `version` to its credential. It makes no call.
-    pub fn check_access(&self, version: VersionId) -> Result<(), Error> {
+    pub fn check_access(&self, version: &VersionName) -> Result<(), Error> {
         let (identity, known) = (
             self.endpoint().identity(),
             self.endpoint().grants().get_known(),
         );
-        match known.is_complete {
-            true => Ok(known.check_reader(identity, version)?),
+        match known.coverage == GrantCoverage::Confirmed {
+            true => Ok(known.check_reader(identity, version.get_dataset())?),
             // The table may be that of a replica which has yet to catch up.
             false => Ok(()),
         }

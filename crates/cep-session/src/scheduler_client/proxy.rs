@@ -87,8 +87,11 @@ pub(super) async fn follow_agent(
                         );
                     }
                     FromProxy::Forwarded(message) => {
-                        // An agent also sends its grants without a leader.
-                        if !matches!(message, FromScheduler::Grants { .. }) {
+                        // An agent also sends these without a leader.
+                        if !matches!(
+                            message,
+                            FromScheduler::Grants { .. } | FromScheduler::Removals(_)
+                        ) {
                             link.record_reception(Instant::now());
                         }
                         link.route_message(addresses.endpoint(), message);

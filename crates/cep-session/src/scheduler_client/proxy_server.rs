@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_messages::session::{CallError, FromScheduler, ToScheduler};
-use cep_transport::Error;
+use cep_transport::{Error, GrantCoverage, KnownGrants};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -34,6 +34,9 @@ impl SchedulerClient {
         let mut heartbeats = interval_at(start, AGENT_HEARTBEAT_INTERVAL);
         heartbeats.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
         let mut grants = self.endpoint().grants().watch_changes();
+        let mut sent_grants = KnownGrants::default();
+        let mut removals = self.endpoint().watch_removals();
+        removals.mark_changed();
         view.mark_changed();
         grants.mark_changed();
         loop {
@@ -41,9 +44,13 @@ impl SchedulerClient {
                 biased;
                 // First, so that a table precedes the replies that have followed it.
                 Ok(()) = grants.changed() => {
-                    let known = grants.borrow_and_update();
-                    FromProxy::Forwarded(FromScheduler::Grants { grants: Box::new(known.signed.clone()), is_complete: known.is_complete })
+                    let known = grants.borrow_and_update().clone();
+                    let previous = std::mem::replace(&mut sent_grants, known.clone());
+                    let is_complete = known.coverage == GrantCoverage::Confirmed && known.coverage != previous.coverage;
+                    let omitted = if is_complete { Default::default() } else { previous.table };
+                    FromProxy::Forwarded(FromScheduler::Grants { grants: known.table.list_changes(&omitted), is_complete })
                 }
+                Ok(()) = removals.changed() => FromProxy::Forwarded(FromScheduler::Removals(removals.borrow_and_update().clone())),
                 Ok(()) = view.changed() => {
                     let view = view.borrow_and_update();
                     if leader.as_ref().zip(view.leader.as_ref()).is_some_and(|(old, new)| Arc::ptr_eq(old, new)) {
@@ -90,6 +97,7 @@ impl SchedulerClient {
                                 link.send(ToScheduler::Report(*key, report));
                             }
                         }
+                        (offer @ ToScheduler::OfferGrants(_), Some(link)) => link.send(offer),
                         (ToScheduler::Close(key), _) => {
                             channels.remove(&key);
                             cancellable_calls.remove(&key).inspect(|task| task.abort());
@@ -109,7 +117,9 @@ impl SchedulerClient {
         self.wait_for_view(LeaderView::get_result).await?;
         let mut grants = self.endpoint().grants().watch_changes();
         // The endpoint has a sender.
-        let _ = grants.wait_for(|known| known.is_complete).await;
+        let _ = grants
+            .wait_for(|known| known.coverage == GrantCoverage::Confirmed)
+            .await;
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Owners, readers and publishers of datasets, as the schedulers enforce them, and the log of changes.
 
+mod removals;
 mod servers;
 
 use std::sync::Arc;

@@ -133,11 +133,8 @@ impl Shared {
 
     /// Decodes the manifest that `command` commits, if it does. Keep the result until it is applied.
     fn prepare_seal(&self, command: &Command) -> Option<Arc<SealedContent>> {
-        let (Command::Catalog(command)
-        | Command::Authored {
-            change: Change::Catalog(command),
-            ..
-        }) = command.get_inner()
+        let ((Command::Catalog(command), _) | (_, Some(Change::Catalog(command)))) =
+            (command.get_inner(), command.get_change())
         else {
             return None;
         };

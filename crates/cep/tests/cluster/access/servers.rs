@@ -49,7 +49,7 @@ fn create_block() -> BlockRequest {
     }
 }
 
-async fn wait_until_true(description: &str, condition: impl AsyncFn() -> bool) {
+pub(super) async fn wait_until_true(description: &str, condition: impl AsyncFn() -> bool) {
     let poll = async {
         while !condition().await {
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -103,6 +103,14 @@ impl Target {
     async fn assert_reader(self, cluster: &Cluster, reader: &str, other: &str) {
         self.wait_for_answer(cluster, reader, Answer::Bytes).await;
         assert_eq!(self.pull_as(cluster, other).await, Answer::Denial);
+    }
+
+    /// Checks that the source serves a node, and neither serves nor denies a reader.
+    async fn assert_only_nodes(self, cluster: &Cluster) {
+        (self.wait_for_answer(cluster, "cluster/node", Answer::Bytes)).await;
+        for name in ["ann", "eve"] {
+            assert_eq!(self.pull_as(cluster, name).await, Answer::Other);
+        }
     }
 }
 
@@ -213,17 +221,29 @@ async fn holder_protects_shared_bytes_also_after_a_restart_without_schedulers() 
     let child = resolve_version(&cluster, "ocean@v2").await;
     let address = get_node_address(&cluster, 0);
     let [chain, layer] = [child.id, child.get_catalog_id()].map(|id| Target::new(address, id));
+    for target in [chain, layer] {
+        target.assert_reader(&cluster, "ann", "eve").await;
+    }
+    cluster.publish_part("ice@v1", "a", 0, b"content", 0..7);
+    cluster.cep("seal ice@v1").expect_success();
+    let public = Target::new(address, resolve_version(&cluster, "ice@v1").await.id);
     cluster.cep("cluster down cluster").expect_success();
 
     let node = start_node(&cluster, address);
+    public.wait_for_answer(&cluster, "eve", Answer::Bytes).await;
     for target in [chain, layer] {
-        target.assert_reader(&cluster, "ann", "eve").await;
+        target.assert_only_nodes(&cluster).await;
     }
 
     drop(node);
     cluster.write_file("cluster/node-0/grants", b"");
     let _node = start_node(&cluster, address);
-    chain.assert_reader(&cluster, "cluster/node", "eve").await;
+    for target in [chain, public] {
+        target.assert_only_nodes(&cluster).await;
+    }
+    let _replica = start_replica(&cluster, "scheduler-0", "");
+    let _others = ["scheduler-1", "scheduler-2"].map(|name| start_replica(&cluster, name, ""));
+    chain.assert_reader(&cluster, "ann", "eve").await;
 }
 
 /// Starts a cluster with the unrestricted `ocean@v1` on its only node.
@@ -255,9 +275,10 @@ async fn holder_learns_a_missed_restriction_from_a_restarted_replica_without_a_l
     let _node = start_node(&cluster, holder.address);
     let _replica = start_replica(&cluster, "scheduler-0", "");
 
-    holder
-        .wait_for_answer(&cluster, "eve", Answer::Denial)
-        .await;
+    (holder.wait_for_answer(&cluster, "cluster/node", Answer::Bytes)).await;
+    holder.wait_for_answer(&cluster, "eve", Answer::Other).await;
+    holder.assert_only_nodes(&cluster).await;
+    let _other = start_replica(&cluster, "scheduler-1", "");
     holder.assert_reader(&cluster, "ann", "eve").await;
 }
 
@@ -287,6 +308,12 @@ async fn holder_keeps_the_restrictions_that_a_restore_has_lost() {
     for target in [kept, lost] {
         target.assert_reader(&cluster, "ann", "eve").await;
     }
+    wait_for("the adoption of the lost list", || {
+        let log = cluster.cep("log").expect_success().stdout;
+        log.contains("adopt ocean --owner publisher --readers ann")
+            .then_some(())
+    });
+    (cluster.cep("ls ocean@v1 --config eve.toml")).expect_failure(1, &[DENIAL]);
     set_readers(&cluster, "all");
     for target in [kept, lost] {
         target.wait_for_answer(&cluster, "eve", Answer::Bytes).await;
@@ -298,15 +325,21 @@ async fn new_reader_brings_its_grant_to_a_holder_that_reaches_no_scheduler() {
     let cluster = start_restricted(1, b"content");
     let version = resolve_version(&cluster, "ocean@v1").await.id;
     let holder = Target::new(get_node_address(&cluster, 0), version);
-    cluster.kill("node-0");
-    set_readers(&cluster, "eve");
-    let client = SchedulerClient::new(&load_config(&cluster, "eve")).unwrap();
-    client.wait_for_acceptance().await.unwrap();
+    let client = SchedulerClient::new(&load_config(&cluster, "ann")).unwrap();
     let records = catalog::fetch_records(&client, version, &select_first_file()).await;
     let node = records.unwrap().segments[0].holders[0];
-    cluster.cep("cluster down cluster").expect_success();
-    let _node = start_node(&cluster, holder.address);
     holder.assert_reader(&cluster, "ann", "eve").await;
+    // It stands for a change that the holder has missed.
+    let known = client.endpoint().grants().get_known().table.clone();
+    let mut grant = known.get_grant("ocean").unwrap().merged.clone();
+    grant.rules.readers = Some(["eve".to_owned()].into());
+    grant.revisions.readers += 1;
+    for index in 0..3 {
+        cluster.kill(&format!("scheduler-{index}"));
+    }
+    let signer = Endpoint::new(&load_config(&cluster, "cluster/scheduler")).unwrap();
+    let client = SchedulerClient::new(&load_config(&cluster, "eve")).unwrap();
+    (client.endpoint().grants()).add_trusted([signer.grants().sign_grant(grant)]);
 
     let pool = Pool::new(&client);
     wait_until_true("a response with bytes", async || {
@@ -356,11 +389,12 @@ async fn agent_gives_its_cache_only_to_readers_whatever_its_own_credential() {
         let agent = Agent::new(&load_config(&cluster, name), &PeerOptions::default());
         agent.unwrap().connect(service).await.unwrap()
     };
-    let can_read = async |name| {
+    let can_read_as = async |name, stated_version: &str| {
         let (mut reader, mut writer) = connect(name, AgentService::Reads).await;
         let request = ReadRequest {
             id: 0,
             version: version.id,
+            name: stated_version.parse().unwrap(),
             catalog_id: version.id,
             segment: segment.clone(),
             holders: Vec::new(),
@@ -375,6 +409,7 @@ async fn agent_gives_its_cache_only_to_readers_whatever_its_own_credential() {
             }
         }
     };
+    let can_read = async |name| can_read_as(name, "ocean@v1").await;
     let subscribe = async |name| {
         let (mut reader, mut writer) = connect(name, AgentService::Subscription).await;
         let request = Subscribe {
@@ -395,9 +430,11 @@ async fn agent_gives_its_cache_only_to_readers_whatever_its_own_credential() {
         can_read("eve").await == Some(false)
     })
     .await;
+    assert_eq!(can_read_as("eve", "public@v1").await, Some(false));
     assert!(subscribe("eve").await.is_none());
     let relay = Target::new(find_listener(agent.get_pid()), version.id);
-    assert_eq!(relay.pull_as(&cluster, "eve").await, Answer::Denial);
+    // The pull names none of its receivers, so the agent has no dataset to deny.
+    assert_eq!(relay.pull_as(&cluster, "eve").await, Answer::Other);
     let (mut statuses, _writer) = subscribe("ann").await.unwrap();
 
     set_readers(&cluster, "none");

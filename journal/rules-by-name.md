@@ -1,0 +1,48 @@
+# Rules by dataset name
+
+**Problem.** [The first design](access-rules.md) gave every server a signed table from version IDs to readers. Testers found six bugs with that one cause. An ID without an entry was public,
+so a version that the table lacked (124, 131) or had dropped (128) was open. The table changed with every version, which filled links and queues (130) and made a replay quadratic (172). And a later rule
+never returned from the servers to a restored log (126).
+
+## Options
+
+| | Why not, or why |
+|---|---|
+| Keep the IDs, and send differences | It fixes 130 and 172. The table still needs every ID whose bytes any server may have, which no bound gives |
+| Keep the IDs, and deny an ID without an entry | The table then lists public versions too, so every cluster pays for it |
+| A hash of the name in the version ID | Stored versions lack it |
+| Look up the name at the server (built) | Each of the three kinds of source already has it. The table changes only with `cep dataset set` |
+
+The first design had rejected the last option, because an agent has the name from a task that it does not trust. The agent need not know the true name, though. It stores each block under the
+dataset that the fetching task has stated, and checks a task's right to the dataset that it states. A false name thus finds nothing in the cache, and the holder refuses the fetch.
+Recording all stated names for an ID was considered first. A task could then have denied the cache to others, by stating a restricted name for a public version.
+
+A node's cache learns the name only when the leader answers its lookup. So the server checks again just before it sends, and sends no byte of a version whose name it cannot find. While no dataset has a list of readers, it looks nothing up.
+
+## Restores
+
+A grant has one revision for each of its three options. With one for all, `--publishers` renewed the restored readers (125). Each dataset is signed by itself, so a peer can offer
+exactly what a leader lacks, and a change is a small message. Signing each option would have tripled the signatures; a peer instead keeps the two or three grants that its merged values come from, until the leader has adopted them.
+
+The state keeps the revisions of a dataset for good, also after `--readers all`. Otherwise a node that was down would bring the old list back as a "later" one.
+
+**No fix is possible** if no process has seen the lost change, since no record of it exists. The same holds for the time until such a process reaches the leader: waiting for all nodes would
+make one dead node block the cluster, and the restored log need not even name the node that knows.
+
+## A restarted node
+
+A stored list may be outdated, so the node serves such a dataset only after a leader's whole table. For a node the leader first passes a read barrier, and the node ignores the tables of a replaced epoch.
+A follower's table does not count, as it may lag by any amount.
+
+The refusal is `Unready`. Two more steps were needed for a reader to treat it rightly. The absence list has the whole version, or the reader would only say `stalled`. And the node asks the reader to renew its lease, since
+a lost lease confirms a report whatever the list says, and would have given status 3 for a node that answers.
+
+**Cost.** A node that restarts during an outage of the schedulers serves no restricted dataset until the outage ends. It used to serve them at once. Public datasets are unaffected.
+
+**What remains.** A dataset that got its first list while the node was down looks public to that node. Only refusing all datasets without a leader would close that, and it would break the promise that transfers
+continue without schedulers for every cluster. A running server that is cut off is the same case: it cannot tell a partition from an outage, so a lease on its table would end every restricted transfer in an outage.
+
+## Announcements
+
+Revocations, grants and node addresses are state, not events, so they left the connection's queue. The writer sends the difference to what it last sent, before each queued message.
+That also keeps the rule that a grant precedes every reply that follows it. A difference costs one pass over the table for each connection; the whole encoding cost the same before.
