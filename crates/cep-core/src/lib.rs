@@ -3,6 +3,7 @@
 pub mod access;
 pub mod catalog;
 pub mod counter_history;
+mod counting;
 pub mod fair_queue;
 pub mod heartbeats;
 pub mod leader;

@@ -2,21 +2,42 @@
 //!
 //! A copy counts, group by group, only while the incarnation that has reported it is alive and not
 //! draining. Announcements and the placement are never evidence. A file that several nodes publish
-//! is one copy. The edge groups of a replica, and a copy on volatile storage, are none.
+//! is one copy, and none if a draining node has it. The edge groups of a replica, and a copy on
+//! volatile storage, are none. A copy on unidentified storage justifies no [`Purpose::Removal`].
 //!
 //! Bytes are *lost* only by facts: each holder says that it lacks them, or its lease has expired.
 //! Bytes without a copy that are not lost are *untested*.
 
-use std::cmp::Reverse;
+mod counted;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use cep_layout::{NodeId, PeerId, RangeSet};
 use cep_messages::replication::{
     CopyReport, FileIdentity, NodeEntry, SegmentBatch, get_group_keys, get_key_segments,
 };
+use itertools::Itertools;
+
+use crate::counting::{Evidence, FileUse, select_counted_units};
+pub use counted::CountedCopies;
+use counted::CountedCopy;
 
 /// The registered nodes at one point in time.
 pub type NodeEntries = BTreeMap<NodeId, NodeEntry>;
+
+/// The group keys in each file of a node.
+type FileKeys = BTreeMap<FileIdentity, RangeSet>;
+
+/// Why copies are counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// To decide whether another copy is needed.
+    Replication,
+    /// To decide whether the copy of this node may go, by a drain or a deletion.
+    Removal(NodeId),
+}
 
 /// What one incarnation of a node has reported about a batch, as group keys.
 struct VerifiedCopy {
@@ -26,15 +47,17 @@ struct VerifiedCopy {
     damaged_keys: RangeSet,
     untested_keys: RangeSet,
     uncounted_keys: RangeSet,
-    published_keys: BTreeMap<FileIdentity, RangeSet>,
-    /// For each node that has reported earlier, the keys that both have in the same file.
-    shared_keys: BTreeMap<NodeId, RangeSet>,
+    has_unidentified_keys: bool,
+    published_keys: FileKeys,
 }
 
 /// A batch, and what is known about its copies.
 pub struct BatchCopies {
     pub batch: SegmentBatch,
+    purpose: Purpose,
     copies: Vec<VerifiedCopy>,
+    /// The files that draining nodes, and the node of a removal, have listed.
+    listed_files: BTreeMap<NodeId, FileKeys>,
     /// The keys that each holder lacks by its own latest word, and the incarnation that has said so.
     absences: BTreeMap<NodeId, (PeerId, RangeSet)>,
     /// The target of each download that has lacked keys and could not reach a source.
@@ -42,9 +65,11 @@ pub struct BatchCopies {
 }
 
 impl BatchCopies {
-    pub fn new(batch: SegmentBatch) -> Self {
+    pub fn new(batch: SegmentBatch, purpose: Purpose) -> Self {
         Self {
             batch,
+            purpose,
+            listed_files: BTreeMap::new(),
             copies: Vec::new(),
             absences: BTreeMap::new(),
             failed_targets: Vec::new(),
@@ -67,9 +92,12 @@ impl BatchCopies {
             intact_keys: keys.subtract(&report.missing_keys),
             damaged_keys: report.damaged_keys.clone(),
             untested_keys: report.untested_keys.clone(),
-            uncounted_keys: report.uncounted_keys.clone(),
+            uncounted_keys: match self.purpose {
+                Purpose::Replication => report.uncounted_keys.clone(),
+                Purpose::Removal(_) => report.uncounted_keys.union(&report.unidentified_keys),
+            },
+            has_unidentified_keys: !report.unidentified_keys.is_empty(),
             published_keys: report.published_keys.clone(),
-            shared_keys: BTreeMap::new(),
         };
         if report.has_failed_download() {
             self.failed_targets.push(node);
@@ -96,11 +124,27 @@ impl BatchCopies {
             }
             self.batch.holders.push(node);
         }
-        for other in &self.copies {
-            copy.shared_keys
-                .insert(other.node, copy.intersect_files(other));
-        }
         self.copies.push(copy);
+        // A shared file counts on the node whose disk has it, so the next copy goes elsewhere.
+        self.copies.sort_by_key(|copy| copy.has_unidentified_keys);
+    }
+
+    /// Records the result of [`ListFiles`](cep_messages::replication::CopyAction::ListFiles) on `node`.
+    pub fn add_files(&mut self, node: NodeId, report: &CopyReport) {
+        (self.listed_files).insert(node, report.published_keys.clone());
+    }
+
+    /// Iterates over the leaving holders, alive or not, whose files are unknown and may be those that
+    /// another node has reported.
+    pub fn iter_unlisted<'a>(
+        &self,
+        nodes: &'a NodeEntries,
+    ) -> impl Iterator<Item = (NodeId, &'a NodeEntry)> {
+        let has_files =
+            (self.iter_eligible(nodes)).any(|(copy, _)| !copy.published_keys.is_empty());
+        self.iter_holders(nodes).filter(move |(node, _)| {
+            has_files && self.is_leaving(nodes, *node) && !self.listed_files.contains_key(node)
+        })
     }
 
     /// Records only what `report` says that `node` lacks. That needs no check.
@@ -145,12 +189,22 @@ impl BatchCopies {
         true
     }
 
+    /// Disregards the damage that `node` has reported outside `placed_segments`, since repair has deleted
+    /// those copies. Returns whether there was any.
+    pub fn retain_damage(&mut self, node: NodeId, placed_segments: &RangeSet) -> bool {
+        let keys = get_group_keys(placed_segments);
+        let copy = self.copies.iter_mut().find(|copy| copy.node == node);
+        copy.is_some_and(|copy| {
+            let retained = copy.damaged_keys.intersect(&keys);
+            std::mem::replace(&mut copy.damaged_keys, retained) != copy.damaged_keys
+        })
+    }
+
     /// Returns the eligible nodes that have reported intact keys, each with their segments.
     pub fn list_reported_segments(&self, nodes: &NodeEntries) -> Vec<(NodeId, RangeSet)> {
-        let copies = self.iter_counted(nodes).map(|(copy, ..)| copy);
-        copies
-            .filter(|copy| !copy.intact_keys.is_empty())
-            .map(|copy| (copy.node, get_key_segments(&copy.intact_keys)))
+        self.iter_eligible(nodes)
+            .filter(|(copy, _)| !copy.intact_keys.is_empty())
+            .map(|(copy, _)| (copy.node, get_key_segments(&copy.intact_keys)))
             .collect()
     }
 
@@ -200,15 +254,7 @@ impl BatchCopies {
 
     /// Returns the group keys with fewer than `copy_count` copies that count.
     pub fn find_underreplicated(&self, nodes: &NodeEntries, copy_count: usize) -> RangeSet {
-        // Entry `index` has the keys with at least `index` copies.
-        let mut levels = vec![RangeSet::new(); copy_count + 1];
-        levels[0] = get_group_keys(&self.batch.segments);
-        for (_, _, counted_keys) in self.iter_counted(nodes) {
-            for index in (1..=copy_count).rev() {
-                levels[index] = levels[index].union(&levels[index - 1].intersect(&counted_keys));
-            }
-        }
-        levels[0].subtract(&levels[copy_count])
+        self.count_copies(nodes).find_underreplicated(copy_count)
     }
 
     /// Returns the group keys that no node has reported as intact, not even a draining one.
@@ -218,55 +264,54 @@ impl BatchCopies {
         copies.fold(keys, |keys, copy| keys.subtract(&copy.intact_keys))
     }
 
-    /// Returns the keys that `node` has reported as uncounted, or has only in a file that counts as
-    /// the copy of another node.
-    pub fn find_shared_keys(&self, nodes: &NodeEntries, node: NodeId) -> RangeSet {
-        let own = self
-            .iter_counted(nodes)
-            .find(|(copy, ..)| copy.node == node);
-        own.map(|(copy, _, counted_keys)| copy.intact_keys.subtract(&counted_keys))
-            .unwrap_or_default()
+    /// Decides for which keys each reported copy counts.
+    pub fn count_copies<'a>(&'a self, nodes: &'a NodeEntries) -> CountedCopies<'a> {
+        let listings = self.listed_files.iter();
+        let listings = listings.filter(|(node, _)| self.is_leaving(nodes, **node));
+        let (mut evidence, mut files): (Vec<_>, Vec<_>) = listings
+            .map(|(_, files)| (Evidence::Leaving, files))
+            .collect();
+        let leaving_count = evidence.len();
+        // Until a running node has listed its files, any published file may be one of them.
+        let is_undecided = self.iter_unlisted(nodes).any(|(_, entry)| entry.is_alive());
+        for (copy, _) in self.iter_eligible(nodes) {
+            let mut keys = copy.intact_keys.subtract(&copy.uncounted_keys);
+            if is_undecided {
+                keys = keys.subtract(&copy.published_keys.values().flatten().collect());
+            }
+            evidence.push(Evidence::Durable(keys));
+            files.push(&copy.published_keys);
+        }
+        let uses = files.into_iter().enumerate().flat_map(|(copy, files)| {
+            let files = files.iter();
+            files.map(move |(&file, keys)| FileUse {
+                file,
+                copy,
+                units: keys.clone(),
+            })
+        });
+        let uses = uses.sorted_by_key(|it| (it.file.inode, it.copy));
+        let Ok(counted) = select_counted_units(evidence, uses);
+        let copies = (self.iter_eligible(nodes)).zip(counted.into_iter().skip(leaving_count));
+        let copies = copies.map(|((copy, entry), counted_keys)| CountedCopy {
+            node: copy.node,
+            entry,
+            intact_keys: &copy.intact_keys,
+            durable_keys: copy.intact_keys.subtract(&copy.uncounted_keys),
+            damaged_keys: &copy.damaged_keys,
+            counted_keys,
+        });
+        CountedCopies {
+            keys: get_group_keys(&self.batch.segments),
+            copies: copies.collect(),
+            failed_targets: &self.failed_targets,
+            nodes,
+        }
     }
 
-    /// Returns the cost of copying `keys` to `node`, or `None` if that would add no copy that counts.
-    ///
-    /// In order of importance, the cheapest node:
-    /// 1. has failed least often to reach a source,
-    /// 2. has a damaged copy to repair,
-    /// 3. is farthest from the nodes that have failed, and then from the closest other copy: it
-    ///    shares the fewest location labels, and then not the IP address,
-    /// 4. has the most other keys of these segments, so that an attempt to obtain keys without a
-    ///    source does not copy the rest again.
-    pub fn get_target_cost(
-        &self,
-        nodes: &NodeEntries,
-        node: NodeId,
-        keys: &RangeSet,
-    ) -> Option<impl Ord + use<>> {
-        let target = nodes.get(&node).filter(|entry| entry.is_eligible())?;
-        let (mut is_repair, mut proximity, mut held_key_count) = (false, (0, false), 0);
-        for (copy, entry, counted_keys) in self.iter_counted(nodes) {
-            if copy.node == node {
-                keys.subtract(&counted_keys).bounds()?;
-                is_repair = !copy.damaged_keys.intersect(keys).is_empty();
-                let segment_keys = get_group_keys(&get_key_segments(keys));
-                held_key_count = counted_keys.intersect(&segment_keys).count();
-            } else if !counted_keys.intersect(keys).is_empty() {
-                proximity = proximity.max(measure_proximity(target, entry));
-            }
-        }
-        let failed = self.failed_targets.iter();
-        let failure_count = failed.clone().filter(|&&other| other == node).count();
-        let failure_proximity = failed
-            .filter_map(|other| Some(measure_proximity(target, nodes.get(other)?)))
-            .max();
-        Some((
-            failure_count,
-            !is_repair,
-            failure_proximity,
-            proximity,
-            Reverse(held_key_count),
-        ))
+    fn is_leaving(&self, nodes: &NodeEntries, node: NodeId) -> bool {
+        self.purpose == Purpose::Removal(node)
+            || nodes.get(&node).is_none_or(|entry| entry.drain.is_some())
     }
 
     fn iter_holders<'a>(
@@ -287,225 +332,11 @@ impl BatchCopies {
             .filter(|(copy, entry)| copy.incarnation == entry.incarnation)
     }
 
-    /// Iterates over the copies on eligible nodes, each with the keys for which it counts.
-    fn iter_counted<'a>(
+    fn iter_eligible<'a>(
         &self,
         nodes: &'a NodeEntries,
-    ) -> impl Iterator<Item = (&VerifiedCopy, &'a NodeEntry, RangeSet)> {
-        let mut earlier_nodes = Vec::new();
-        let eligible = self
-            .iter_current(nodes)
-            .filter(|(_, entry)| entry.is_eligible());
-        eligible.map(move |(copy, entry)| {
-            let shared = earlier_nodes
-                .iter()
-                .filter_map(|node| copy.shared_keys.get(node));
-            let own_keys = copy.intact_keys.subtract(&copy.uncounted_keys);
-            let counted_keys = shared.fold(own_keys, |keys, shared| keys.subtract(shared));
-            earlier_nodes.push(copy.node);
-            (copy, entry, counted_keys)
-        })
-    }
-}
-
-impl VerifiedCopy {
-    /// Returns the keys that this copy and `other` have in the same file.
-    fn intersect_files(&self, other: &Self) -> RangeSet {
-        let shared = self.published_keys.iter().flat_map(|(file, keys)| {
-            let first = FileIdentity::from_inode(file.inode);
-            let candidates = other.published_keys.range(first..);
-            candidates
-                .take_while(|(candidate, _)| candidate.inode == file.inode)
-                .filter(|(candidate, _)| file.may_equal(candidate))
-                .flat_map(|(_, other_keys)| other_keys.intersect(keys))
-        });
-        shared.collect()
-    }
-}
-
-/// Returns the length of the common prefix of two nodes' labels, and whether they share a host.
-fn measure_proximity(left: &NodeEntry, right: &NodeEntry) -> (usize, bool) {
-    let [left_labels, right_labels] = [left, right].map(|entry| {
-        entry
-            .location
-            .iter()
-            .flat_map(|location| location.iter_labels())
-    });
-    let common_labels = left_labels
-        .zip(right_labels)
-        .take_while(|(left, right)| left == right);
-    (
-        common_labels.count(),
-        left.address.ip() == right.address.ip(),
-    )
-}
-
-#[cfg(test)]
-mod tests {
-    use cep_layout::Location;
-
-    use super::*;
-
-    fn create_entry(location: Location) -> NodeEntry {
-        NodeEntry {
-            name: String::new(),
-            address: ([127, 0, 0, 1], 1).into(),
-            incarnation: PeerId(1),
-            drain: None,
-            location: Some(location),
-            is_lease_expired: false,
-            processed_bytes: 0,
-        }
-    }
-
-    /// Returns a batch of one segment without holders, and one node at each of `locations`.
-    fn create_batch(locations: &[&str]) -> (BatchCopies, NodeEntries) {
-        let batch = SegmentBatch {
-            segments: (0..1).into(),
-            ..SegmentBatch::default()
-        };
-        let entries = locations
-            .iter()
-            .map(|text| create_entry(text.parse().unwrap()));
-        (
-            BatchCopies::new(batch),
-            (0..).map(NodeId).zip(entries).collect(),
-        )
-    }
-
-    /// Returns the cheapest targets of the keys that have fewer than `copy_count` copies.
-    fn list_best_targets(copies: &BatchCopies, nodes: &NodeEntries, copy_count: usize) -> Vec<u64> {
-        let keys = copies.find_underreplicated(nodes, copy_count);
-        let get_cost = |node: &NodeId| copies.get_target_cost(nodes, *node, &keys);
-        let min_cost = nodes.keys().filter_map(get_cost).min();
-        nodes
-            .keys()
-            .filter(|node| get_cost(node) == min_cost)
-            .map(|node| node.0)
-            .collect()
-    }
-
-    #[test]
-    fn files_count_twice_only_if_their_inodes_birth_times_or_filesystems_differ() {
-        for (files, is_shared) in [
-            ([(7, Some(1), Some(5)), (7, Some(1), Some(5))], true),
-            ([(7, Some(1), Some(5)), (7, None, None)], true),
-            ([(7, None, None), (7, Some(1), Some(5))], true),
-            ([(7, Some(1), None), (7, Some(2), None)], false),
-            ([(7, Some(1), Some(5)), (7, Some(1), Some(6))], false),
-            ([(7, None, None), (8, None, None)], false),
-        ] {
-            let (mut copies, nodes) = create_batch(&["a", "b"]);
-            let segments = RangeSet::from(0..1);
-            for (node, (inode, birth_time, filesystem_uuid)) in (0..).zip(files) {
-                let file = FileIdentity {
-                    inode,
-                    birth_time,
-                    filesystem_uuid,
-                };
-                let report = CopyReport {
-                    published_keys: [(file, get_group_keys(&segments))].into(),
-                    ..CopyReport::default()
-                };
-                copies.add_report(NodeId(node), PeerId(1), &segments, &report);
-            }
-
-            let underreplicated = copies.find_underreplicated(&nodes, 2);
-            assert_eq!(!underreplicated.is_empty(), is_shared, "{files:?}");
-        }
-    }
-
-    #[test]
-    fn keys_are_lost_only_if_each_holder_lacks_them_or_has_an_expired_lease() {
-        let (mut copies, mut nodes) = create_batch(&["a", "b"]);
-        let (segments, keys) = (RangeSet::from(0..1), RangeSet::from(0..10));
-        let [first, second] = [0, 1].map(NodeId);
-        copies.batch.holders = vec![first, second];
-        let report = CopyReport {
-            missing_keys: keys.clone(),
-            untested_keys: (0..4).into(),
-            ..CopyReport::default()
-        };
-        copies.add_report(first, PeerId(1), &segments, &report);
-        nodes.get_mut(&second).unwrap().location = None;
-        let expected = [(first, (0..4).into()), (second, keys.clone())];
-        assert_eq!(copies.list_possible_holders(&nodes, &keys), expected);
-        assert_eq!(copies.iter_unchecked(&nodes).count(), 2);
-
-        nodes.get_mut(&second).unwrap().is_lease_expired = true;
-        assert_eq!(copies.list_possible_holders(&nodes, &keys), expected[..1]);
-
-        // A restart may have brought the files back.
-        nodes.get_mut(&first).unwrap().incarnation = PeerId(2);
-        assert_eq!(
-            copies.list_possible_holders(&nodes, &keys),
-            [(first, keys.clone())]
-        );
-    }
-
-    #[test]
-    fn group_without_a_source_is_retried_on_the_node_that_has_the_rest_of_its_segment() {
-        let (mut copies, nodes) = create_batch(&["a", "a", "b"]);
-        let report = CopyReport {
-            missing_keys: (5..6).into(),
-            ..CopyReport::default()
-        };
-        copies.add_report(NodeId(1), PeerId(1), &(0..1).into(), &report);
-
-        assert_eq!(list_best_targets(&copies, &nodes, 1), [1]);
-    }
-
-    #[test]
-    fn target_that_cannot_reach_the_source_is_followed_by_one_in_another_location() {
-        let (mut copies, nodes) = create_batch(&["a", "a", "b", "b"]);
-        let segments = RangeSet::from(0..1);
-        copies.add_report(NodeId(0), PeerId(1), &segments, &CopyReport::default());
-        assert_eq!(list_best_targets(&copies, &nodes, 2), [2, 3]);
-
-        let report = CopyReport {
-            missing_keys: get_group_keys(&segments),
-            unreachable_sources: vec![NodeId(0)],
-            ..CopyReport::default()
-        };
-        copies.add_report(NodeId(2), PeerId(1), &segments, &report);
-
-        assert_eq!(list_best_targets(&copies, &nodes, 2), [1]);
-    }
-
-    #[test]
-    fn copies_count_by_group_and_only_on_the_live_incarnation_of_a_node_that_is_not_draining() {
-        let entry = create_entry(Location::default());
-        let segments = RangeSet::from(0..2);
-        let mut copies = BatchCopies::new(SegmentBatch {
-            segments: segments.clone(),
-            ..SegmentBatch::default()
-        });
-        let mut nodes = NodeEntries::new();
-        for (node, missing) in [(NodeId(0), 0..6), (NodeId(1), 4..9)] {
-            let report = CopyReport {
-                missing_keys: missing.into(),
-                ..CopyReport::default()
-            };
-            nodes.insert(node, entry.clone());
-            // A repeated report is no second copy.
-            copies.add_report(node, entry.incarnation, &segments, &report);
-            copies.add_report(node, entry.incarnation, &segments, &report);
-        }
-        let actual = [1, 2, 3].map(|copy_count| copies.find_underreplicated(&nodes, copy_count));
-        assert_eq!(
-            actual,
-            [(4..6).into(), (0..9).into(), get_group_keys(&segments)]
-        );
-
-        let changes: [fn(&mut NodeEntry); 3] = [
-            |entry| entry.drain = Some(1),
-            |entry| entry.location = None,
-            |entry| entry.incarnation = PeerId(2),
-        ];
-        for change in changes {
-            let mut nodes = nodes.clone();
-            change(nodes.get_mut(&NodeId(1)).unwrap());
-            assert_eq!(copies.find_underreplicated(&nodes, 1), (0..6).into());
-        }
+    ) -> impl Iterator<Item = (&VerifiedCopy, &'a NodeEntry)> {
+        let copies = self.iter_current(nodes);
+        copies.filter(|(copy, entry)| entry.is_alive() && !self.is_leaving(nodes, copy.node))
     }
 }

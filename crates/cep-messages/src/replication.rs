@@ -120,15 +120,27 @@ pub enum CopyAction {
         /// The segments with intact groups that do not count: [`CopyReport::uncounted_keys`], and
         /// those of a published file that is also another node's copy.
         shared_segments: RangeSet,
-        /// Whether it yields to readers, and leaves more space free.
-        is_repair: bool,
+        requester: PinRequester,
     },
-    /// Like [`Self::ListKnownDamage`], with [`CopyReport::published_keys`].
-    ListKnownCopies,
+    /// Like [`Self::ListKnownDamage`], with [`CopyReport::published_keys`] and [`CopyReport::awaited`].
+    ListKnownCopies { repair_delay: Duration },
+    /// Like [`Self::ListKnownDamage`]. [`CopyReport::published_keys`] has every file of the node, whatever
+    /// its state, or only those of its pinned copies.
+    ListFiles { is_pinned_only: bool },
     /// Allows a later [`Self::Delete`] of this run, until another run examines one of the segments.
     PrepareDeletion,
     /// Deletes the binding `number`, if it has only pinned copies of the prepared segments.
     Delete { number: u64 },
+}
+
+/// For whom a node pins copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PinRequester {
+    Replicate,
+    /// The node refuses if it cannot identify the storage of its data directory.
+    Drain,
+    /// The download yields to readers, and leaves more space free.
+    Repair,
 }
 
 impl CopyAction {

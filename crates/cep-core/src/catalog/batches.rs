@@ -33,6 +33,16 @@ impl SealedVersion {
         BatchPage { batches, next }
     }
 
+    /// Groups all of `segments` by holders into batches of about `batch_bytes`.
+    pub fn group_all_segments(&self, segments: &RangeSet, batch_bytes: u64) -> Vec<SegmentBatch> {
+        let mut ids = segments.iter().flatten().map(|id| id as SegmentId);
+        let pages = std::iter::repeat_with(|| self.group_segments(&mut ids, batch_bytes));
+        pages
+            .take_while(|page| !page.is_empty())
+            .flatten()
+            .collect()
+    }
+
     /// Takes one page of the ascending `segments`, and groups it by holders into batches of about
     /// `batch_bytes`.
     pub fn group_segments(

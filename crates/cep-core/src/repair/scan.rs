@@ -1,6 +1,6 @@
 //! Finds the segments of one version that may have too few or too many copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cep_layout::{NodeId, RangeSet};
@@ -40,6 +40,8 @@ pub struct VersionScan {
     pub repair_copies: Arc<RepairCopies>,
     /// The segments that are in progress, or wait for a retry.
     pub excluded_segments: RangeSet,
+    /// The node and the number of each surplus copy that its checks have kept, until the next retry.
+    pub retained_copies: BTreeSet<(NodeId, u64)>,
 }
 
 /// Segments that have a source, and of which some byte may have only `copy_count` copies.
@@ -157,6 +159,7 @@ impl VersionScan {
             if let Some(served) = served
                 && self.nodes.get(&node) == Some(&NodeState::Alive)
                 && surplus.len() < MAX_RESULT_COUNT
+                && !self.retained_copies.contains(&(node, number))
                 && !segments.intersects(&self.excluded_segments)
                 && !segments.intersect(served).intersects(needed)
             {

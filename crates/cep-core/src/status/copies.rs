@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::segment_copies::{SegmentCopies, SegmentHolder};
 use super::shared_files::SharedFiles;
+use crate::counting::{Evidence, select_counted_units};
 
 /// The copies of a version, as consecutive runs of all its cells.
 pub(crate) struct VersionCopies<'a> {
@@ -350,7 +351,7 @@ fn list_count_changes(
             }
         }
     };
-    let mut durable_cells = Vec::new();
+    let mut copies = Vec::new();
     for holdings in all_holdings {
         let list_served = |segments| {
             manifest
@@ -359,14 +360,12 @@ fn list_count_changes(
         };
         let durable = holdings.segments.subtract(&holdings.volatile_segments);
         let omitted = &holdings.published_files.omitted_segments;
-        durable_cells.push(list_served(durable.subtract(omitted)));
+        copies.push(Evidence::Durable(list_served(durable.subtract(omitted))));
         add_copy(1, list_served(durable.intersect(omitted)));
         add_copy(2, list_served(holdings.segments.subtract(&durable)));
     }
-    let duplicate_cells = shared_files.find_duplicate_cells(manifest, &durable_cells);
-    for (cells, duplicates) in durable_cells.iter().zip(&duplicate_cells) {
-        add_copy(0, cells.subtract(duplicates));
-    }
+    let Ok(counted) = select_counted_units(copies, shared_files.iter_cells(manifest));
+    counted.into_iter().for_each(|cells| add_copy(0, cells));
     steps
 }
 

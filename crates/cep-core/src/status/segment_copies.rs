@@ -1,15 +1,18 @@
 //! Counts the copies of each byte of a segment of which some holder serves parts of cells.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cep_layout::{CellId, Extent, LayoutError, Manifest, RangeSet, SegmentId};
 use cep_messages::admin::Availability;
 use cep_messages::dispatch::Holdings;
+use cep_messages::repair::MAX_COPY_COUNT;
 use cep_messages::replication::FileIdentity;
 
-/// Copies that consist of parts are counted up to this number, which bounds the work per holder.
-const MAX_PARTIAL_COPY_COUNT: usize = 4;
+use crate::counting::{Evidence, FileUse, select_counted_units};
+
+/// Copies that consist of parts are counted up to this number, which bounds the work per holder. It
+/// exceeds every target, so that repair sees a surplus.
+const MAX_PARTIAL_COPY_COUNT: usize = MAX_COPY_COUNT as usize + 1;
 
 /// A holder of a segment, with those of its files that another holder may publish too.
 pub(super) struct SegmentHolder<'a> {
@@ -61,33 +64,38 @@ impl SegmentCopies {
     ) -> Result<Self, LayoutError> {
         let (mut unlisted, mut unidentified) = (Extent::EMPTY, Extent::EMPTY);
         let everything = Extent::from(self.segment.bounds());
-        // The offsets that the earlier holders serve from each file.
-        let mut counted = BTreeMap::<FileIdentity, Extent>::new();
         let is_omitted = |holder: &&SegmentHolder| {
             let omitted = &holder.holdings.published_files.omitted_segments;
             omitted.contains(segment.into())
         };
         let identified = holders.iter().filter(|holder| !is_omitted(holder));
-        for holder in identified.chain(holders.iter().filter(is_omitted)) {
-            let SegmentHolder { holdings, files } = holder;
-            let mut unserved = list_unserved_offsets(manifest, segment, holdings);
+        let holders = Vec::from_iter(identified.chain(holders.iter().filter(is_omitted)));
+        let (mut copies, mut files) = (Vec::new(), Vec::new());
+        for (index, holder) in holders.iter().enumerate() {
+            let holdings = holder.holdings;
+            let unserved = list_unserved_offsets(manifest, segment, holdings);
             self.unserved = self.unserved.intersect(&unserved)?;
             if holdings.unlisted_segments.contains(segment.into()) {
                 unlisted = unlisted.union(&unserved)?;
             }
-            if holdings.volatile_segments.contains(segment.into()) {
+            let is_volatile = holdings.volatile_segments.contains(segment.into());
+            copies.push(Evidence::Durable(match is_volatile {
+                true => Extent::EMPTY,
+                false => everything.subtract(&unserved)?,
+            }));
+            files.extend(holder.files.iter().map(|&file| FileUse {
+                file,
+                copy: index,
+                units: everything.clone(),
+            }));
+        }
+        files.sort_by_key(|it| (it.file.inode, it.copy));
+        let counted = select_counted_units(copies, files.into_iter())?;
+        for (holder, served) in holders.into_iter().zip(counted) {
+            if served.is_empty() {
                 continue;
             }
-            let served = everything.subtract(&unserved)?;
-            for (earlier, offsets) in &counted {
-                if files.iter().any(|file| file.may_equal(earlier)) {
-                    unserved = unserved.union(offsets)?;
-                }
-            }
-            for &file in files {
-                let offsets = counted.entry(file).or_insert(Extent::EMPTY);
-                *offsets = offsets.union(&served)?;
-            }
+            let mut unserved = everything.subtract(&served)?;
             if is_omitted(&holder) {
                 // It is a known copy only where there is no other.
                 let duplicates = match self.whole_copy_count {

@@ -1,4 +1,4 @@
-//! Finds the holders that serve a byte from the same file. Only the first of them counts as a copy.
+//! Finds the files from which several holders may serve the same bytes.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,6 +6,8 @@ use std::ops::Range;
 use cep_layout::{Manifest, RangeSet, SegmentId};
 use cep_messages::dispatch::Holdings;
 use cep_messages::replication::FileIdentity;
+
+use crate::counting::FileUse;
 
 /// Segments that the holder with the index `holder` has in `file`.
 struct FileRun {
@@ -57,36 +59,17 @@ impl SharedFiles {
         Self(runs)
     }
 
-    /// Returns, for each holder, the cells that an earlier one has in the same file. `durable_cells`
-    /// has the cells that each holder serves from a disk.
-    pub fn find_duplicate_cells(
-        &self,
-        manifest: &Manifest,
-        durable_cells: &[RangeSet],
-    ) -> Vec<RangeSet> {
-        let mut duplicates = vec![Vec::new(); durable_cells.len()];
-        let get_cells = |run: &FileRun| {
+    /// Iterates over the files, each with its cells.
+    pub fn iter_cells(&self, manifest: &Manifest) -> impl Iterator<Item = FileUse<RangeSet>> {
+        self.0.iter().map(|run| {
             let first = manifest.get_segment_cells(run.segments.start);
             let last = manifest.get_segment_cells(run.segments.end - 1);
-            u64::from(first.start)..u64::from(last.end)
-        };
-        for runs in (self.0).chunk_by(|left, right| left.file.inode == right.file.inode) {
-            let mut earlier_cells = BTreeMap::<FileIdentity, RangeSet>::new();
-            for runs in runs.chunk_by(|left, right| left.holder == right.holder) {
-                for run in runs {
-                    let earlier = earlier_cells.iter();
-                    for (_, cells) in earlier.filter(|(file, _)| file.may_equal(&run.file)) {
-                        duplicates[run.holder].extend(cells.iter_within(get_cells(run)));
-                    }
-                }
-                for run in runs {
-                    let cells = earlier_cells.entry(run.file).or_default();
-                    let served = durable_cells[run.holder].iter_within(get_cells(run));
-                    served.for_each(|served| cells.insert(served));
-                }
+            FileUse {
+                file: run.file,
+                copy: run.holder,
+                units: (first.start.into()..last.end.into()).into(),
             }
-        }
-        duplicates.into_iter().map(RangeSet::from_iter).collect()
+        })
     }
 
     /// Iterates over the files of the keys of `segments`, each with that key and its holder.

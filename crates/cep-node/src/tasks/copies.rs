@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 
 use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::repair::PinnedBinding;
-use cep_messages::replication::{CopyAction, CopyReport, CopyTask, ReplicationCall};
+use cep_messages::replication::{CopyAction, CopyReport, CopyTask, PinRequester, ReplicationCall};
 use cep_messages::share::Owner;
 use cep_session::{Error, ErrorKind, catalog};
 use cep_store::holder::{HolderWriter, PinOptions, SkippedCopies, StagedCopies};
@@ -31,8 +31,22 @@ impl TaskRunner {
             CopyAction::ListKnownDamage => {
                 return Ok((self.store).report_copies(id, &segments, &SkippedCopies::default()));
             }
-            CopyAction::ListKnownCopies => {
-                return (self.report_copies(id, segments, SkippedCopies::default())).await;
+            CopyAction::ListKnownCopies { repair_delay } => {
+                let report = self.report_copies(id, segments.clone(), SkippedCopies::default());
+                let mut report = report.await?;
+                let awaited = self.store.find_awaited_keys(id, &segments, repair_delay);
+                report.awaited = awaited.map(Box::new);
+                return Ok(report);
+            }
+            CopyAction::ListFiles { is_pinned_only } => {
+                let store = self.store.clone();
+                let list = move |()| {
+                    Ok(CopyReport {
+                        published_keys: store.list_files(id, &segments, is_pinned_only),
+                        ..store.report_copies(id, &segments, &SkippedCopies::default())
+                    })
+                };
+                return (self.run_disk_operation(async {}, &ProgressClock::start(), list)).await;
             }
             CopyAction::PrepareDeletion => {
                 // The leader may remove the copies from the placement, and then fail.
@@ -62,13 +76,16 @@ impl TaskRunner {
         let skipped = if let CopyAction::Pin {
             sources,
             shared_segments,
-            is_repair,
+            requester,
         } = action
         {
+            if requester == PinRequester::Drain {
+                self.store.check_identified_directory()?;
+            }
             let options = PinOptions {
                 sources,
                 shared_segments,
-                is_repair,
+                is_repair: requester == PinRequester::Repair,
             };
             let staged = self
                 .stage_copies(id, &segments, options, processed_bytes)

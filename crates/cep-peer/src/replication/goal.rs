@@ -1,8 +1,8 @@
 //! What a job must achieve for each batch of segments.
 
-use cep_core::replication::{BatchCopies, NodeEntries};
+use cep_core::replication::{BatchCopies, NodeEntries, Purpose};
 use cep_layout::{NodeId, RangeSet, VersionInfo};
-use cep_messages::replication::{DrainId, NodeEntry};
+use cep_messages::replication::{DrainId, NodeEntry, PinRequester};
 use cep_session::{Error, ErrorKind};
 
 #[derive(Clone, Copy)]
@@ -17,6 +17,17 @@ impl Goal {
         match self {
             Self::Drain { node, .. } => Some(node),
             _ => None,
+        }
+    }
+
+    pub(super) fn get_purpose(self) -> Purpose {
+        (self.get_drained_node()).map_or(Purpose::Replication, Purpose::Removal)
+    }
+
+    pub(super) fn get_requester(self) -> PinRequester {
+        match self {
+            Self::Drain { .. } => PinRequester::Drain,
+            _ => PinRequester::Replicate,
         }
     }
 

@@ -5,7 +5,8 @@
 //! A node that starts to drain later has the counted copies in its own drain.
 //!
 //! The placement can grow during a job. The job starts over if that may change its outcome. A removal can
-//! release segments during a job, so findings count only for those that the catalog still lists afterwards.
+//! release segments during a job, and repair can delete copies, so findings count only for those that the
+//! catalog still lists afterwards.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,8 @@ use cep_core::replication::{BatchCopies, NodeEntries};
 use cep_layout::{NodeId, RangeSet, VersionId, VersionInfo};
 use cep_messages::catalog::CatalogReply;
 use cep_messages::replication::{
-    CopyAction, CopyReport, CopyTask, NodeEntry, ReplicationCall, RunId, get_key_segments,
+    CopyAction, CopyReport, CopyTask, NodeEntry, ReplicationCall, RunId, get_group_keys,
+    get_key_segments,
 };
 use cep_session::{Error, ErrorKind, SchedulerClient, describe_wrong_reply};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -29,7 +31,7 @@ use tokio::time::{Instant, sleep};
 
 use super::goal::{Batch, Goal};
 use super::leases::apply_renewals;
-use super::listing::{list_batches, list_nodes};
+use super::listing::{list_batches, list_nodes, select_placed_segments};
 use super::progress::report_progress;
 use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
@@ -53,6 +55,7 @@ struct NodeUsage {
 
 enum Step {
     ListKnownDamage,
+    ListFiles,
     Check,
     Recheck { segments: RangeSet },
     Pin { keys: RangeSet },
@@ -117,7 +120,8 @@ impl<'a> Job<'a> {
             if drained_node.is_some() || has_findings {
                 let known = collect_placement(&batches);
                 let current = self.collect_batches(versions, used_by).await?;
-                let is_outdated = collect_placement(&current).iter().any(|(key, segments)| {
+                let placement = collect_placement(&current);
+                let is_outdated = placement.iter().any(|(key, segments)| {
                     (Some(key.1) == drained_node || lacks_bytes)
                         && known
                             .get(key)
@@ -127,7 +131,11 @@ impl<'a> Job<'a> {
                     batches = current;
                     continue;
                 }
-                if has_findings && remove_released_segments(&mut batches, &current) {
+                if has_findings
+                    && (remove_released_segments(&mut batches, &current)
+                        || drained_node.is_none()
+                            && remove_deleted_copies(&mut batches, &placement))
+                {
                     continue;
                 }
             }
@@ -150,7 +158,14 @@ impl<'a> Job<'a> {
             })
             .await?;
         let nodes = self.refresh_nodes().await?;
-        let is_complete = |batch: &Batch| self.goal.is_reached(&batch.copies, &nodes);
+        let is_complete = |Batch { copies, .. }: &Batch| {
+            // The drained node may have been dead until now.
+            let mut unlisted = copies.iter_unlisted(&nodes);
+            self.goal.is_reached(copies, &nodes)
+                && !unlisted.any(|(node, entry)| {
+                    !entry.is_alive() && Some(node) == self.goal.get_drained_node()
+                })
+        };
         Ok(batches.iter().all(is_complete))
     }
 
@@ -199,7 +214,7 @@ impl<'a> Job<'a> {
                 batch.holders.shuffle(&mut rand::rng());
                 batches.push(Batch {
                     version,
-                    copies: BatchCopies::new(batch),
+                    copies: BatchCopies::new(batch, self.goal.get_purpose()),
                     unavailable_keys: RangeSet::new(),
                 });
             }
@@ -332,6 +347,7 @@ impl<'a> Job<'a> {
     async fn process_batch(&self, batch: &mut Batch<'_>) -> Result<(), Error> {
         let byte_count = batch.copies.batch.byte_count;
         let (mut checked, mut targets) = (BTreeSet::new(), BTreeSet::new());
+        let mut listed = BTreeSet::new();
         batch.unavailable_keys = RangeSet::new();
         loop {
             let nodes = self.nodes.lock().clone();
@@ -343,6 +359,12 @@ impl<'a> Job<'a> {
                 progress.completed_bytes += byte_count;
                 progress.in_flight_bytes = progress.in_flight_bytes.saturating_sub(byte_count);
                 return Ok(());
+            }
+            let leaving = (batch.copies.iter_unlisted(&nodes))
+                .find(|(node, entry)| entry.is_alive() && listed.insert(*node));
+            if let Some((node, _)) = leaving.filter(|_| !matches!(self.goal, Goal::Scrub)) {
+                self.run_step(batch, node, Step::ListFiles).await?;
+                continue;
             }
             let holder = self
                 .goal
@@ -359,10 +381,11 @@ impl<'a> Job<'a> {
             let candidates = nodes
                 .keys()
                 .filter(|&node| !keys.is_empty() && !targets.contains(node));
+            let counted = batch.copies.count_copies(&nodes);
             let costs = candidates
                 .filter(|&&node| !self.has_failed(node, byte_count))
                 .filter_map(|&node| {
-                    let cost = batch.copies.get_target_cost(&nodes, node, &keys)?;
+                    let cost = counted.get_target_cost(node, &keys)?;
                     let assigned_bytes = self.with_usage(node, |usage| usage.assigned_bytes);
                     Some((cost, assigned_bytes, rand::random::<u32>(), node))
                 });
@@ -388,7 +411,14 @@ impl<'a> Job<'a> {
             damage.extend(report.map(|report| (node, report.damaged_keys)));
         }
         for (node, keys) in damage {
-            if !keys.is_empty() && nodes.get(&node).is_some_and(NodeEntry::is_eligible) {
+            if !nodes.get(&node).is_some_and(NodeEntry::is_eligible) {
+                continue;
+            }
+            // A copy that repair has deleted is not damaged.
+            let segments = get_key_segments(&keys);
+            let placed = select_placed_segments(self.client, batch.version.id, node, &segments);
+            let keys = keys.intersect(&get_group_keys(&placed.await?));
+            if !keys.is_empty() {
                 self.run_step(batch, node, Step::Pin { keys }).await?;
             }
         }
@@ -442,6 +472,7 @@ impl<'a> Job<'a> {
         let (copies, incarnation) = (&mut batch.copies, entry.incarnation);
         match step {
             Step::ListKnownDamage => copies.add_absences(node, incarnation, &segments, &report),
+            Step::ListFiles => copies.add_files(node, &report),
             _ => copies.add_report(node, incarnation, &segments, &report),
         }
         self.progress.lock().copied_bytes += report.copied_bytes;
@@ -471,6 +502,12 @@ impl<'a> Job<'a> {
     ) -> CopyTask {
         let (segments, action) = match step {
             Step::ListKnownDamage => (copies.batch.segments.clone(), CopyAction::ListKnownDamage),
+            Step::ListFiles => (
+                copies.batch.segments.clone(),
+                CopyAction::ListFiles {
+                    is_pinned_only: false,
+                },
+            ),
             Step::Check => (
                 get_key_segments(&copies.find_untested(nodes, node)),
                 CopyAction::Check,
@@ -480,14 +517,18 @@ impl<'a> Job<'a> {
                 let mut sources = copies.batch.holders.clone();
                 sources.retain(|source| nodes.get(source).is_some_and(NodeEntry::is_alive));
                 sources.sort_by_key(|&source| Reverse(source == node));
-                let shared_segments =
-                    get_key_segments(&copies.find_shared_keys(nodes, node).intersect(keys));
+                let shared_segments = get_key_segments(
+                    &copies
+                        .count_copies(nodes)
+                        .find_shared_keys(node)
+                        .intersect(keys),
+                );
                 (
                     get_key_segments(keys),
                     CopyAction::Pin {
                         sources,
                         shared_segments,
-                        is_repair: false,
+                        requester: self.goal.get_requester(),
                     },
                 )
             }
@@ -534,6 +575,23 @@ fn remove_released_segments(batches: &mut [Batch], current: &[Batch]) -> bool {
     for batch in batches {
         let segments = used.get(&batch.version.id).unwrap_or(&no_segments);
         is_changed |= batch.copies.retain_segments(segments);
+    }
+    is_changed
+}
+
+/// Removes the damage of the copies that `placement` lacks from `batches`, and returns whether there was any.
+fn remove_deleted_copies(
+    batches: &mut [Batch],
+    placement: &BTreeMap<(VersionId, NodeId), RangeSet>,
+) -> bool {
+    let (no_segments, mut is_changed) = (RangeSet::new(), false);
+    for batch in batches {
+        for node in batch.copies.batch.holders.clone() {
+            let placed = placement.get(&(batch.version.id, node));
+            let placed = placed.unwrap_or(&no_segments);
+            is_changed |=
+                (batch.copies).retain_damage(node, &placed.intersect(&batch.copies.batch.segments));
+        }
     }
     is_changed
 }

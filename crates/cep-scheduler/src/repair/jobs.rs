@@ -1,16 +1,16 @@
-//! The two jobs of automatic repair: adding one copy of a batch, and deleting one surplus copy.
+//! What the jobs of automatic repair share, and the job that adds one copy of a batch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cep_core::repair::NodeState;
-use cep_core::replication::{BatchCopies, NodeEntries};
+use cep_core::replication::{BatchCopies, CountedCopies, NodeEntries, Purpose};
 use cep_layout::{NodeId, RangeSet, VersionId};
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::repair::{RepairCommand, RepairCopy, RepairStatus};
 use cep_messages::replication::{
-    CopyAction, CopyReport, CopyTask, RunId, SegmentBatch, get_key_segments,
+    CopyAction, CopyReport, CopyTask, PinRequester, RunId, SegmentBatch, get_key_segments,
 };
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
@@ -27,10 +27,27 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 /// its further failures are not logged.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
+/// The time until the next job if a node has failed for the first time, and others may be untried.
+const UNTRIED_NODE_DELAY: Duration = Duration::from_secs(2);
+
+/// How often each node has failed to store a copy of one version. The nodes with the fewest failures
+/// are chosen, so the jobs try every node, however long each failure takes.
+pub(super) type FailureCounts = Arc<Mutex<BTreeMap<NodeId, u32>>>;
+
+#[derive(Clone, Copy)]
+pub(super) enum JobResult {
+    /// The job has added or deleted a copy.
+    Changed,
+    Unchanged,
+    /// Nothing has changed, and another job may succeed after this time.
+    RetryWithin(Duration),
+}
+
 /// The number of copies that a version needs, and the nodes on which they count.
 #[derive(Clone)]
 pub(super) struct Target {
     pub copy_count: u32,
+    pub repair_delay: Duration,
     pub nodes: Arc<BTreeMap<NodeId, NodeState>>,
 }
 
@@ -90,7 +107,7 @@ impl Context {
         *self.nodes.lock() = Arc::new(nodes);
     }
 
-    fn get_nodes(&self) -> Arc<NodeEntries> {
+    pub fn get_nodes(&self) -> Arc<NodeEntries> {
         self.nodes.lock().clone()
     }
 
@@ -100,20 +117,24 @@ impl Context {
     }
 
     /// Gives the bytes of `batch` that are below `target` one more copy, preferably from `source`.
-    /// Returns whether it has.
     pub async fn add_copy(
         self: Arc<Self>,
         version: VersionId,
         target: Target,
         batch: SegmentBatch,
         source: NodeId,
-    ) -> bool {
+        failure_counts: FailureCounts,
+    ) -> JobResult {
         let mut sources = batch.holders.clone();
         sources.retain(|&node| target.is_source(node));
         sources.sort_by_key(|&node| node != source);
         let is_awaited = |node: &&NodeId| target.nodes.get(node) == Some(&NodeState::Awaited);
         let mut awaited_count = batch.holders.iter().filter(is_awaited).count();
-        let (mut copies, nodes) = (BatchCopies::new(batch), self.get_nodes());
+        let (mut copies, nodes) = (
+            BatchCopies::new(batch, Purpose::Replication),
+            self.get_nodes(),
+        );
+        let (repair_delay, mut retry_delay) = (target.repair_delay, Duration::MAX);
         let list = |&node| {
             let segments = &copies.batch.segments;
             self.run_task(
@@ -121,7 +142,7 @@ impl Context {
                 node,
                 self.run,
                 segments,
-                CopyAction::ListKnownCopies,
+                CopyAction::ListKnownCopies { repair_delay },
             )
         };
         for (result, &node) in join_all(sources.iter().map(list))
@@ -131,9 +152,13 @@ impl Context {
         {
             match (result, nodes.get(&node)) {
                 (Ok(mut report), Some(entry)) => {
-                    // A blocked file is not yet damaged.
-                    report.missing_keys = report.missing_keys.subtract(&report.untested_keys);
-                    report.uncounted_keys = report.uncounted_keys.subtract(&report.untested_keys);
+                    let (missing_keys, delay) = (report.awaited.take())
+                        .map_or((RangeSet::new(), Duration::MAX), |awaited| *awaited);
+                    retry_delay = retry_delay.min(delay);
+                    // A blocked file is not yet damaged, nor is one that has just vanished.
+                    let awaited_keys = report.untested_keys.union(&missing_keys);
+                    report.missing_keys = report.missing_keys.subtract(&awaited_keys);
+                    report.uncounted_keys = report.uncounted_keys.subtract(&awaited_keys);
                     let segments = copies.batch.segments.clone();
                     copies.add_report(node, entry.incarnation, &segments, &report);
                 }
@@ -141,38 +166,55 @@ impl Context {
                 _ => {}
             }
         }
+        self.list_leaving_files(version, &mut copies, &nodes).await;
         let copy_count = (target.copy_count as usize).saturating_sub(awaited_count);
         let keys = copies.find_underreplicated(&nodes, copy_count);
         let keys = keys.subtract(&copies.find_unverified());
 
         let (mut tried_nodes, mut attempt_count) = (BTreeSet::new(), 0);
-        while !keys.is_empty()
-            && attempt_count < MAX_ATTEMPT_COUNT
-            && let Some(node) = self.reserve_target(&copies, &nodes, &keys, source, &tried_nodes)
-        {
+        while !keys.is_empty() && attempt_count < MAX_ATTEMPT_COUNT {
+            let counted = copies.count_copies(&nodes);
+            let candidates = nodes.keys().filter(|node| !tried_nodes.contains(*node));
+            let Some(node) =
+                self.reserve_target(&counted, candidates, &keys, source, &failure_counts)
+            else {
+                break;
+            };
             tried_nodes.insert(node);
-            let shared_keys = copies.find_shared_keys(&nodes, node).intersect(&keys);
+            let shared_keys = counted.find_shared_keys(node).intersect(&keys);
             let mut sources = sources.clone();
             sources.sort_by_key(|&source| source != node);
             let action = CopyAction::Pin {
                 sources,
                 shared_segments: get_key_segments(&shared_keys),
-                is_repair: true,
+                requester: PinRequester::Repair,
             };
-            let result = self
-                .store_copy(version, node, &get_key_segments(&keys), action)
-                .await;
+            let segments = get_key_segments(&keys);
+            let result = self.store_copy(version, node, &segments, action).await;
             let mut usage = self.usage.lock();
             let usage = usage.entry(node).or_default();
             usage.running_count -= 1;
             let (has_downloaded, error) = match result {
                 Ok(report) if !report.has_failed_download() => {
-                    return report.copied_bytes > 0 && !report.missing_keys.intersects(&keys);
+                    return match report.copied_bytes > 0 && !report.missing_keys.intersects(&keys) {
+                        true => JobResult::Changed,
+                        false => JobResult::RetryWithin(retry_delay),
+                    };
                 }
-                Ok(_) => (true, format!("node {node} reaches no source")),
-                Err(CallError::NotFound(_)) => return false,
+                Ok(report) => {
+                    // The next node is then far from this one.
+                    copies.add_report(node, nodes[&node].incarnation, &segments, &report);
+                    (true, format!("node {node} reaches no source"))
+                }
+                Err(CallError::NotFound(_)) => return JobResult::Unchanged,
                 Err(error) => (false, error.to_string()),
             };
+            let mut failure_counts = failure_counts.lock();
+            let failure_count = failure_counts.entry(node).or_default();
+            *failure_count += 1;
+            if *failure_count == 1 {
+                retry_delay = retry_delay.min(UNTRIED_NODE_DELAY);
+            }
             let is_repeated = usage
                 .failed_at
                 .replace(Instant::now())
@@ -192,28 +234,49 @@ impl Context {
                 );
             }
         }
-        false
+        JobResult::RetryWithin(retry_delay)
     }
 
-    /// Chooses the node that stores `keys` of `copies` from `source`, and counts its job as running.
-    fn reserve_target(
+    /// Asks the running nodes whose files do not count in `copies` which files those are.
+    pub async fn list_leaving_files(
         &self,
-        copies: &BatchCopies,
+        version: VersionId,
+        copies: &mut BatchCopies,
         nodes: &NodeEntries,
+    ) {
+        let mut unlisted = Vec::from_iter(copies.iter_unlisted(nodes));
+        unlisted.retain(|(_, entry)| entry.is_alive());
+        for (node, _) in unlisted {
+            let action = CopyAction::ListFiles {
+                is_pinned_only: false,
+            };
+            let task = self.run_task(version, node, self.run, &copies.batch.segments, action);
+            if let Ok(report) = task.await {
+                copies.add_files(node, &report);
+            }
+        }
+    }
+
+    /// Chooses the one of `candidates` that stores `keys` from `source`, and counts its job as running.
+    fn reserve_target<'a>(
+        &self,
+        copies: &CountedCopies,
+        candidates: impl Iterator<Item = &'a NodeId>,
         keys: &RangeSet,
         source: NodeId,
-        excluded_nodes: &BTreeSet<NodeId>,
+        failure_counts: &FailureCounts,
     ) -> Option<NodeId> {
         let mut usages = self.usage.lock();
-        let candidates = nodes.keys().filter(|node| !excluded_nodes.contains(node));
+        let failure_counts = failure_counts.lock();
         let costs = candidates.filter_map(|&node| {
-            let cost = copies.get_target_cost(nodes, node, keys)?;
+            let cost = copies.get_target_cost(node, keys)?;
             let usage = usages.entry(node).or_default();
             let failure = usage.failed_at.filter(is_recent);
             // The idlest node has just finished the previous batch of `source`. If it got them all,
             // it alone would have to send them when `source` dies.
             let load = usage.running_count + usage.source_counts.get(&source).unwrap_or(&0);
             Some((
+                failure_counts.get(&node),
                 failure,
                 cost,
                 load,
@@ -251,119 +314,8 @@ impl Context {
         Ok(report)
     }
 
-    /// Deletes `copy` if each of its bytes has `copy_count` others. Returns whether it has.
-    pub async fn delete_copy(self: Arc<Self>, copy: RepairCopy, copy_count: u32) -> bool {
-        let result = self.try_delete_copy(copy, copy_count).await;
-        result.unwrap_or_else(|error| {
-            tracing::info!("keeping a surplus copy: {error}");
-            false
-        })
-    }
-
-    async fn try_delete_copy(&self, copy: RepairCopy, copy_count: u32) -> Result<bool, CallError> {
-        let (version, segments, run) = (copy.version, &copy.binding.segments, rand::random());
-        // The count precedes all checks, so the commit fails if one of them may have been overtaken.
-        self.raft.wait_for_read_barrier().await?;
-        let (deletion_count, sealed) = self.raft.read(|state| {
-            let deletion_count = state.catalog.get_repair_state().deletion_count;
-            (
-                deletion_count,
-                state.catalog.require_sealed(version).cloned(),
-            )
-        });
-        let sealed = sealed?;
-        let mut batches = Vec::new();
-        // Nothing is hashed if the holders already know that they have too few copies.
-        for action in [CopyAction::ListKnownCopies, CopyAction::Check] {
-            batches.clear();
-            let mut ids = segments.iter().flatten().map(|id| id as u32);
-            for batch in sealed.group_segments(&mut ids, u64::MAX) {
-                let mut copies = BatchCopies::new(batch);
-                copies.batch.holders.retain(|&holder| holder != copy.node);
-                let collection =
-                    self.collect_reports(version, run, &action, &mut copies, copy_count);
-                if !collection.await {
-                    return Ok(false);
-                }
-                batches.push(copies);
-            }
-        }
-        self.run_task(
-            version,
-            copy.node,
-            run,
-            segments,
-            CopyAction::PrepareDeletion,
-        )
-        .await?;
-        // A disk may have failed while the others were hashed.
-        let mut witnesses = BTreeSet::new();
-        for copies in &mut batches {
-            let nodes = self.get_nodes();
-            for (node, segments) in copies.list_reported_segments(&nodes) {
-                let report = self.run_task(version, node, run, &segments, CopyAction::Recheck);
-                copies.add_report(node, nodes[&node].incarnation, &segments, &report.await?);
-                witnesses.insert(node);
-            }
-        }
-        let nodes = self.get_nodes();
-        let is_unchanged = |node: &NodeId| {
-            let current = self.raft.read(|state| Some(state.nodes.get(*node)?.peer));
-            current == nodes.get(node).map(|entry| entry.incarnation)
-        };
-        let has_target = |copies: &BatchCopies| {
-            (copies.find_underreplicated(&nodes, copy_count as usize)).is_empty()
-        };
-        if !(witnesses.iter().all(is_unchanged) && batches.iter().all(has_target)) {
-            return Ok(false);
-        }
-        self.propose(RepairCommand::ReleaseCopy {
-            copy: copy.clone(),
-            witnesses: witnesses.into_iter().collect(),
-            copy_count,
-            deletion_count,
-        })
-        .await?;
-        let action = CopyAction::Delete {
-            number: copy.binding.number,
-        };
-        let report = self
-            .run_task(version, copy.node, run, segments, action)
-            .await?;
-        self.status.lock().deleted_bytes += report.deleted_bytes;
-        self.propose(RepairCommand::ForgetCopy(copy)).await?;
-        Ok(true)
-    }
-
-    /// Has holders run `action` until they have reported `copy_count` copies. Returns whether they have.
-    async fn collect_reports(
-        &self,
-        version: VersionId,
-        run: RunId,
-        action: &CopyAction,
-        copies: &mut BatchCopies,
-        copy_count: u32,
-    ) -> bool {
-        let (nodes, segments) = (self.get_nodes(), copies.batch.segments.clone());
-        let mut holders = copies.batch.holders.clone();
-        holders.retain(|node| nodes.get(node).is_some_and(|entry| entry.is_eligible()));
-        if holders.len() < copy_count as usize {
-            return false;
-        }
-        for node in holders {
-            let check = self.run_task(version, node, run, &segments, action.clone());
-            if let Ok(report) = check.await {
-                copies.add_report(node, nodes[&node].incarnation, &segments, &report);
-            }
-            if (copies.find_underreplicated(&nodes, copy_count as usize)).is_empty() {
-                return true;
-            }
-        }
-        false
-    }
-
     /// Fails with `Retry` if the node is unreachable.
-    async fn run_task(
+    pub async fn run_task(
         &self,
         version: VersionId,
         node: NodeId,

@@ -1,5 +1,6 @@
 //! The leader's loop of automatic repair: it scans the versions that have a target, and starts jobs.
 
+mod deletion;
 mod jobs;
 mod queue;
 
@@ -39,15 +40,11 @@ pub(crate) async fn repair_forever(
 ) -> Infallible {
     loop {
         sleep(SCAN_INTERVAL).await;
-        if raft.get_leadership().is_serving
-            && raft.get_role_duration() >= ATTACHMENT_PERIOD
-            && !list_delays(raft).is_empty()
-        {
+        if raft.get_leadership().is_serving && raft.get_role_duration() >= ATTACHMENT_PERIOD {
             let context = Context::new(raft.clone(), catalog.clone(), status.clone());
             let result = raft.run_while_serving(run_repair(context, &observe_nodes));
-            if let Err(error) = result.await {
-                tracing::debug!("automatic repair has stopped: {error}");
-            }
+            let Err(error) = result.await;
+            tracing::debug!("automatic repair has stopped: {error}");
             status.lock().suspended_node_count = 0;
         }
     }
@@ -60,11 +57,11 @@ fn list_delays(raft: &RaftHandle) -> BTreeSet<Duration> {
     selected.map(|settings| settings.repair_delay).collect()
 }
 
-/// Runs until no dataset has a target, and the last job has ended.
+/// Measures the dead times also without a target, so that a later one finds no false outage.
 async fn run_repair(
     context: Arc<Context>,
     observe_nodes: &impl AsyncFn() -> Result<NodeView, CallError>,
-) -> Result<(), CallError> {
+) -> Result<Infallible, CallError> {
     let raft = &context.raft;
     let read_dead_times = || raft.read(|state| state.catalog.get_repair_state().dead_times.clone());
     let mut dead_times = DeadTimes::new(read_dead_times());
@@ -80,12 +77,15 @@ async fn run_repair(
         let dead_nodes = dead.map(|(&node, _)| node).collect();
         let suspended_count = dead_times.advance(elapsed, &dead_nodes, kept.count(), &delays);
         context.status.lock().suspended_node_count = suspended_count as u64;
-        let stored = dead_times.round_for_storage(&delays);
-        if stored != read_dead_times() {
+        let previous_times = read_dead_times();
+        let stored = dead_times.round_for_storage(&previous_times, &delays);
+        if stored != previous_times {
             (context.propose(RepairCommand::SetDeadTimes(stored))).await?;
         }
         if delays.is_empty() && queue.is_idle() {
-            return Ok(());
+            queue = Queue::new(context.clone());
+            sleep(SCAN_INTERVAL).await;
+            continue;
         }
         let states = BTreeMap::from_iter(
             (delays.iter()).map(|&delay| (delay, classify_nodes(&nodes, &dead_times, delay))),

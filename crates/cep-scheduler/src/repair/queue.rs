@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::jobs::{Context, Target};
+use super::jobs::{Context, FailureCounts, JobResult, Target};
 
 /// The copies that one node sends at a time. With two, it sends while one target syncs.
 const MAX_JOBS_PER_SOURCE: usize = 2;
@@ -32,6 +32,10 @@ struct Version {
     needs_scan: bool,
     /// The segments that are skipped until `retry_at`.
     deferred_segments: RangeSet,
+    /// The surplus copies that are skipped until then, so that others of their segments are tried.
+    retained_copies: BTreeSet<(NodeId, u64)>,
+    /// Reset when the version has no deficit.
+    failure_counts: FailureCounts,
     retry_at: Option<Instant>,
     retry_delay: Duration,
 }
@@ -39,8 +43,22 @@ struct Version {
 struct RunningJob {
     version: VersionId,
     segments: RangeSet,
-    /// The preferred source of a new copy. A deletion has none.
-    source: Option<NodeId>,
+    kind: JobKind,
+}
+
+#[derive(Clone, Copy)]
+enum JobKind {
+    Addition { source: NodeId },
+    Deletion { node: NodeId, number: u64 },
+}
+
+impl RunningJob {
+    fn get_source(&self) -> Option<NodeId> {
+        match self.kind {
+            JobKind::Addition { source } => Some(source),
+            JobKind::Deletion { .. } => None,
+        }
+    }
 }
 
 pub(super) struct Queue {
@@ -50,8 +68,7 @@ pub(super) struct Queue {
     deficits: Vec<(VersionId, DeficientSegments)>,
     surplus_copies: Vec<RepairCopy>,
     running: BTreeMap<tokio::task::Id, RunningJob>,
-    /// Each returns whether it has added or deleted a copy.
-    tasks: JoinSet<bool>,
+    tasks: JoinSet<JobResult>,
 }
 
 impl Queue {
@@ -82,6 +99,7 @@ impl Queue {
                 let settings = repair.get_settings(sealed.info.name.get_dataset());
                 let target = Target {
                     copy_count: settings.copy_count?,
+                    repair_delay: settings.repair_delay,
                     nodes: states.get(&settings.repair_delay)?.clone(),
                 };
                 let copies = repair.get_copies(sealed.info.id).cloned();
@@ -99,6 +117,7 @@ impl Queue {
                     let comparison =
                         comparisons.entry(nodes.map(|nodes| Arc::as_ptr(nodes).addr()));
                     previous.target.copy_count == target.copy_count
+                        && previous.target.repair_delay == target.repair_delay
                         && *comparison.or_insert_with(|| nodes[0] == nodes[1])
                 });
             let id = sealed.info.id;
@@ -117,6 +136,8 @@ impl Queue {
                     target,
                     needs_scan: true,
                     deferred_segments: RangeSet::new(),
+                    retained_copies: BTreeSet::new(),
+                    failure_counts: FailureCounts::default(),
                     retry_at: None,
                     retry_delay: MIN_RETRY_DELAY,
                 },
@@ -138,6 +159,7 @@ impl Queue {
             let is_due = version.retry_at.take_if(|time| *time <= now).is_some();
             if is_due {
                 version.deferred_segments = RangeSet::new();
+                version.retained_copies.clear();
             }
             if std::mem::take(&mut version.needs_scan) || is_due || changed.contains(id) {
                 let jobs = self.running.values().filter(|job| job.version == *id);
@@ -149,6 +171,7 @@ impl Queue {
                     announcements: announcements.clone(),
                     repair_copies: version.repair_copies.clone(),
                     excluded_segments: running.union(&version.deferred_segments),
+                    retained_copies: version.retained_copies.clone(),
                 });
             }
         }
@@ -159,7 +182,15 @@ impl Queue {
     pub fn set_findings(&mut self, findings: BTreeMap<VersionId, Findings>) {
         (self.deficits).retain(|(id, _)| !findings.contains_key(id));
         (self.surplus_copies).retain(|copy| !findings.contains_key(&copy.version));
+        let running = BTreeSet::from_iter(self.running.values().map(|job| job.version));
         for (id, findings) in findings {
+            if let Some(version) = self.versions.get(&id)
+                && findings.deficits.is_empty()
+                && version.deferred_segments.is_empty()
+                && !running.contains(&id)
+            {
+                version.failure_counts.lock().clear();
+            }
             let deficits = findings.deficits.into_iter();
             self.deficits.extend(deficits.map(|deficit| (id, deficit)));
             self.surplus_copies.extend(findings.surplus_copies);
@@ -175,22 +206,26 @@ impl Queue {
             let Some(result) = self.tasks.join_next_with_id().await else {
                 return std::future::pending().await;
             };
-            let (id, has_progress) = result.unwrap_or_else(|error| (error.id(), false));
+            let (id, result) = result.unwrap_or_else(|error| (error.id(), JobResult::Unchanged));
             if let Some(job) = self.running.remove(&id)
                 && let Some(version) = self.versions.get_mut(&job.version)
             {
-                version.record_result(&job.segments, has_progress);
+                version.record_result(&job, result);
             }
         }
     }
 
     fn start_jobs(&mut self) {
         let mut job_counts = BTreeMap::<NodeId, usize>::new();
-        for source in self.running.values().filter_map(|job| job.source) {
+        for source in self.running.values().filter_map(RunningJob::get_source) {
             *job_counts.entry(source).or_default() += 1;
         }
         for (id, deficit) in std::mem::take(&mut self.deficits) {
-            let target = &self.versions[&id].target;
+            let Version {
+                target,
+                failure_counts,
+                ..
+            } = &self.versions[&id];
             let holders = deficit.batch.holders.iter().copied();
             let count_jobs = |node: &NodeId| job_counts.get(node).copied().unwrap_or(0);
             let sources = holders.filter(|&node| target.is_source(node));
@@ -202,21 +237,30 @@ impl Queue {
                 Some(source) => {
                     *job_counts.entry(source).or_default() += 1;
                     let segments = deficit.batch.segments.clone();
-                    let job =
-                        (self.context.clone()).add_copy(id, target.clone(), deficit.batch, source);
-                    self.spawn_job(id, segments, Some(source), job);
+                    let job = (self.context.clone()).add_copy(
+                        id,
+                        target.clone(),
+                        deficit.batch,
+                        source,
+                        failure_counts.clone(),
+                    );
+                    self.spawn_job(id, segments, JobKind::Addition { source }, job);
                 }
             }
         }
         // A deletion invalidates the checks of any other, and its own would compete with the copies.
         if self.deficits.is_empty()
-            && self.running.values().all(|job| job.source.is_some())
+            && self.running.values().all(|job| job.get_source().is_some())
             && let Some(copy) = self.surplus_copies.pop()
         {
             let (id, segments) = (copy.version, copy.binding.segments.clone());
             let copy_count = self.versions[&id].target.copy_count;
+            let kind = JobKind::Deletion {
+                node: copy.node,
+                number: copy.binding.number,
+            };
             let job = self.context.clone().delete_copy(copy, copy_count);
-            self.spawn_job(id, segments, None, job);
+            self.spawn_job(id, segments, kind, job);
         }
     }
 
@@ -224,29 +268,39 @@ impl Queue {
         &mut self,
         version: VersionId,
         segments: RangeSet,
-        source: Option<NodeId>,
-        job: impl Future<Output = bool> + Send + 'static,
+        kind: JobKind,
+        job: impl Future<Output = JobResult> + Send + 'static,
     ) {
         let running = RunningJob {
             version,
             segments,
-            source,
+            kind,
         };
         self.running.insert(self.tasks.spawn(job).id(), running);
     }
 }
 
 impl Version {
-    fn record_result(&mut self, segments: &RangeSet, has_progress: bool) {
+    fn record_result(&mut self, job: &RunningJob, result: JobResult) {
         self.needs_scan = true;
-        if has_progress {
-            self.retry_delay = MIN_RETRY_DELAY;
-            return;
+        let max_delay = match result {
+            JobResult::Changed => {
+                self.retry_delay = MIN_RETRY_DELAY;
+                return;
+            }
+            JobResult::Unchanged => MAX_RETRY_DELAY,
+            JobResult::RetryWithin(delay) => delay.min(MAX_RETRY_DELAY),
+        };
+        match job.kind {
+            JobKind::Addition { .. } => {
+                self.deferred_segments = self.deferred_segments.union(&job.segments);
+            }
+            JobKind::Deletion { node, number } => drop(self.retained_copies.insert((node, number))),
         }
-        self.deferred_segments = self.deferred_segments.union(segments);
-        if self.retry_at.is_none() {
-            self.retry_at = Some(Instant::now() + self.retry_delay);
-            self.retry_delay = (2 * self.retry_delay).min(MAX_RETRY_DELAY);
-        }
+        let retry_at = self.retry_at.unwrap_or_else(|| {
+            let next_delay = (2 * self.retry_delay).min(MAX_RETRY_DELAY);
+            Instant::now() + std::mem::replace(&mut self.retry_delay, next_delay)
+        });
+        self.retry_at = Some(retry_at.min(Instant::now() + max_delay));
     }
 }
