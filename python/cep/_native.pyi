@@ -65,6 +65,8 @@ class Client:
         follow_external_links: bool,
         appends: tuple[bool, str | None],
         parent: tuple[str, list[str]] | None,
+        skip_unchanged: bool,
+        remove_missing: bool,
     ) -> Operation[tuple[int, int, bool, int]]: ...
     def seal(
         self,

@@ -192,6 +192,8 @@ class Client:
         follow_external_links: bool = False,
         parent: str | None = None,
         removed_paths: Iterable[str] = (),
+        skip_unchanged: bool = False,
+        remove_missing: bool = False,
         appendable: bool = False,
         append_dim: str | None = None,
     ) -> Publication:
@@ -210,6 +212,10 @@ class Client:
                 outside it. Every reader can then read those.
             parent: The sealed version from whose files `version` starts.
             removed_paths: The files and directories of `parent` that `version` leaves out.
+            skip_unchanged: Whether to inherit the files that the node serves for `parent` from the
+                same paths, if they are unchanged.
+            remove_missing: Whether to leave out the files of `parent` that the directory `path`
+                lacks. With `file_name`, only those below that name.
             appendable: Whether `path` will be appended to after the seal. The node then copies the
                 metadata and partial chunks of Zarr, and NetCDF-3 headers.
             append_dim: The only dimension along which Zarr arrays grow, so that fewer partial
@@ -236,6 +242,8 @@ class Client:
             follow_external_links,
             (appendable, append_dim),
             None if parent is None else (parent, removed),
+            skip_unchanged,
+            remove_missing,
         )
         return Publication(*operation.wait())
 

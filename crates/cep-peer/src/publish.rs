@@ -4,16 +4,17 @@
 //! node's data directory. The leader, which checks the publisher role, then has the node adopt it.
 //! A seal includes the publication once this process has confirmed its [`PublicationMarker`].
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use cep_layout::{NodeId, VersionName};
-use cep_messages::catalog::{CatalogCall, CatalogReply, Parent, PublishRequest};
+use cep_layout::{NodeId, Selection, SelectionItem, VersionName, trim_path};
+use cep_messages::catalog::{CatalogCall, CatalogReply, Parent, PublishRequest, RecordPage};
 use cep_messages::publication::PublicationId;
-use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient, wait_unless_stalled};
+use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient, catalog, wait_unless_stalled};
 use cep_store::holder::{
     HolderError, NodeDirectory, ProgressClock, PublicationMarker, PublicationSource, Scan,
-    StagedPublication,
+    SealedRecords, StagedPublication,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -56,6 +57,7 @@ pub(crate) async fn publish(
         source,
         node_directory,
     } = options;
+    check_parent_options(&source, parent.as_ref())?;
     let directory = NodeDirectory::new(node_directory);
     let node = wait_for_node(&directory).await?;
     EpochFile::new(client, directory.root()).load();
@@ -67,11 +69,12 @@ pub(crate) async fn publish(
     let create_marker = move || PublicationMarker::create(&shared_directory, publication);
     let mut marker = run_disk_operation(directory.root(), create_marker).await?;
     let part = source.part;
-    let create_request = |source| PublishRequest {
+    let removals = parent.as_ref().map(describe_removals).unwrap_or_default();
+    let create_request = |description| PublishRequest {
         name: name.clone(),
         node,
         publication,
-        source,
+        source: format!("{description}{removals}"),
         part,
         parent: parent.clone(),
     };
@@ -113,20 +116,50 @@ pub(crate) async fn remove_paths(
         .map(drop)
 }
 
+fn check_parent_options(source: &PublicationSource, parent: Option<&Parent>) -> Result<(), Error> {
+    match parent {
+        None if source.skip_unchanged || source.remove_missing => Err(Error::invalid(
+            "--skip-unchanged and --remove-missing require --parent",
+        )),
+        Some(parent) if source.remove_missing && !parent.removed_paths.is_empty() => {
+            Err(Error::invalid(
+                "--remove-missing excludes --remove; pass that to a command without a path",
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Returns a suffix for the description of a source. A seal applies the removals of only the last
+/// publication with each description, so publications with other removals need other descriptions.
+fn describe_removals(parent: &Parent) -> String {
+    let paths = BTreeSet::from_iter(parent.removed_paths.iter().map(|path| trim_path(path)));
+    if paths.is_empty() {
+        return String::new();
+    }
+    let digest = blake3::hash(&cep_messages::encode(&paths)).to_hex();
+    format!(" with removals {}", &digest[..16])
+}
+
+fn check_removed_paths(paths: &[String], remedy: &str) -> Result<(), Error> {
+    let byte_count: usize = paths.iter().map(|path| path.len() + 1).sum();
+    if byte_count > MAX_REMOVED_PATH_BYTES {
+        return Err(Error::invalid(format_args!(
+            "the paths to remove have {byte_count} bytes, which exceeds the limit of \
+             {MAX_REMOVED_PATH_BYTES} for one publication; {remedy}"
+        )));
+    }
+    Ok(())
+}
+
 /// Checks the paths of `parent`, and replaces `latest` in its name.
 async fn resolve_parent(client: &SchedulerClient, parent: Parent) -> Result<Parent, Error> {
     let Parent {
         name,
         removed_paths,
     } = parent;
-    let byte_count: usize = removed_paths.iter().map(|path| path.len() + 1).sum();
-    if byte_count > MAX_REMOVED_PATH_BYTES {
-        return Err(Error::invalid(format_args!(
-            "the paths to remove have {byte_count} bytes, which exceeds the limit of \
-             {MAX_REMOVED_PATH_BYTES} for one publication; remove directories, or repeat the command"
-        )));
-    }
-    let name = cep_session::catalog::resolve_latest(client, &name).await?;
+    check_removed_paths(&removed_paths, "remove directories, or repeat the command")?;
+    let name = catalog::resolve_latest(client, &name).await?;
     Ok(Parent {
         name,
         removed_paths,
@@ -147,10 +180,10 @@ async fn record_publication(
             .await
             .map(drop)
     };
-    let (path, shared_directory) = (source.path.clone(), directory.clone());
+    let (shared_source, shared_directory) = (source.clone(), directory.clone());
     let (sender, receiver) = oneshot::channel();
     let scan = move || {
-        source.scan_and_report(&shared_directory, |description| {
+        shared_source.scan_and_report(&shared_directory, |description| {
             drop(sender.send(description))
         })
     };
@@ -160,10 +193,10 @@ async fn record_publication(
             Err(_) => Ok(()),
         }
     };
-    let (scan, ()) = tokio::try_join!(run_disk_operation(&path, scan), record_early_start)?;
+    let (scan, ()) = tokio::try_join!(run_disk_operation(&source.path, scan), record_early_start)?;
     let request = create_request(scan.description.clone());
     record_start(request.clone()).await?;
-    let result = submit_files(client, request.clone(), directory, scan, &path).await;
+    let result = submit_files(client, request.clone(), directory, scan, &source).await;
     if result
         .as_ref()
         .is_err_and(|error| error.kind() != ErrorKind::Retry)
@@ -176,16 +209,63 @@ async fn record_publication(
     Ok((request, result?))
 }
 
-/// Hashes `scan`, the files of `path`, and has the node adopt them.
+/// Applies `skip_unchanged` of `source` to its `scan`, and `remove_missing` to `parent`.
+async fn compare_with_parent(
+    client: &SchedulerClient,
+    parent: &mut Parent,
+    directory: NodeDirectory,
+    mut scan: Scan,
+    source: &PublicationSource,
+) -> Result<Scan, Error> {
+    let prefix = trim_path(source.file_name.as_deref().unwrap_or_default()).to_owned();
+    let resolution = catalog::resolve(client, &parent.name, std::slice::from_ref(&prefix)).await?;
+    let (id, entries) = (resolution.version.get_catalog_id(), resolution.entries);
+    let items = (entries.into_iter().flatten()).map(|entry| SelectionItem::new(entry.files, None));
+    let page = match Selection::new(items) {
+        Ok(selection) => catalog::fetch_records(client, id, &selection.into()).await?,
+        Err(_) => RecordPage::new(resolution.version),
+    };
+    let layers = catalog::list_layers(client, Some(id)).await?;
+    let layers = Vec::from_iter(layers.into_iter().map(|layer| layer.id));
+    let (skip_unchanged, remove_missing) = (source.skip_unchanged, source.remove_missing);
+    let mut removed_paths = std::mem::take(&mut parent.removed_paths);
+    let compare = move || {
+        let records = SealedRecords {
+            version: &page.version,
+            files: &page.files,
+            segments: &page.segments,
+        };
+        if remove_missing {
+            removed_paths = scan.list_missing_paths(&records, &prefix);
+        }
+        if skip_unchanged {
+            scan.skip_unchanged_files(&records, &removed_paths, &directory, &layers)?;
+        }
+        Ok((scan, removed_paths))
+    };
+    (scan, parent.removed_paths) = run_disk_operation(&source.path, compare).await?;
+    check_removed_paths(
+        &parent.removed_paths,
+        "publish this version without --parent",
+    )?;
+    Ok(scan)
+}
+
+/// Hashes `scan`, the files of `source`, and has the node adopt them.
 async fn submit_files(
     client: &SchedulerClient,
-    request: PublishRequest,
+    mut request: PublishRequest,
     directory: NodeDirectory,
-    scan: Scan,
-    path: &Path,
+    mut scan: Scan,
+    source: &PublicationSource,
 ) -> Result<PublishSummary, Error> {
+    if let Some(parent) = &mut request.parent
+        && (source.skip_unchanged || source.remove_missing)
+    {
+        scan = compare_with_parent(client, parent, directory.clone(), scan, source).await?;
+    }
     let stage = move || StagedPublication::create(&directory, request.publication, scan);
-    let staged = run_disk_operation(path, stage).await?;
+    let staged = run_disk_operation(&source.path, stage).await?;
     let reply = client.call_catalog(CatalogCall::Publish(request)).await?;
     Ok(PublishSummary {
         file_count: staged.file_count,

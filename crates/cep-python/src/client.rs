@@ -104,6 +104,8 @@ impl Client {
         follow_external_links: bool,
         appends: (bool, Option<String>),
         parent: Option<(String, Vec<String>)>,
+        skip_unchanged: bool,
+        remove_missing: bool,
     ) -> PyResult<Operation> {
         let client = self.get_client(py)?;
         let options = PublishOptions {
@@ -117,6 +119,8 @@ impl Client {
                 selection: patterns.map(build_unnamed_patterns).transpose()?,
                 part: part.map(str::parse).transpose().map_err(reject_argument)?,
                 follow_external_links,
+                skip_unchanged,
+                remove_missing,
                 appends: appends.0.then_some(cep_peer::Appends {
                     dimension: appends.1,
                 }),

@@ -14,6 +14,13 @@ class RecoveredCluster(SchedulerCluster):
         arguments = ("recover", *options, "--accept-data-loss")
         wait_until(lambda: not self.run_operator_command(*arguments).returncode, "new epoch")
 
+    def restore_cluster(self, label: str, *node_names: str) -> None:
+        """Follow docs/recovery.md to restore all schedulers from the backup `label`."""
+        self.restore_backups(label)
+        self.recover()
+        self.wait_until_ready()
+        self.wait_for_nodes(*node_names)
+
     def run_with_config(self, config: object, *arguments: object, prefix: Sequence[str] = ()) -> subprocess.CompletedProcess[str]:
         command = [str(x) for x in (*prefix, recorder.BINARY, "--config", config, *arguments)]
         return subprocess.run(command, capture_output=True, text=True, timeout=120)

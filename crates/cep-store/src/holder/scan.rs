@@ -1,5 +1,7 @@
 //! Turns the arguments of a publication into a list of files and their published bytes.
 
+mod inheritance;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Metadata;
 use std::path::{Component, Path, PathBuf};
@@ -43,6 +45,10 @@ pub struct PublicationSource {
     pub follow_external_links: bool,
     /// Set if the files will be appended to after the seal. The node then copies what that rewrites.
     pub appends: Option<Appends>,
+    /// Whether the files that the node serves unchanged for the parent are inherited, not published.
+    pub skip_unchanged: bool,
+    /// Whether the parent's files below the name of the directory `path` are removed if it lacks them.
+    pub remove_missing: bool,
 }
 
 /// The files of a publication, in the order of their names.
@@ -77,6 +83,13 @@ impl PublicationSource {
             .root()
             .canonicalize()
             .context("resolve", directory.root())?;
+        let is_partial = self.selection.is_some() || self.part.is_some_and(|it| it.count() > 1);
+        if self.remove_missing && (is_partial || !metadata.is_dir()) {
+            return Err(create_input_error(
+                "--remove-missing requires a whole directory: it would remove the files outside a \
+                 --selection, and those of every other --part",
+            ));
+        }
         let mut files = if metadata.is_dir() {
             self.scan_directory(&canonical_path, &excluded, report_description)?
         } else {

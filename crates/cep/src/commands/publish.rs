@@ -40,6 +40,12 @@ pub struct Arguments {
     /// Leave out this file or directory of the parent; may be repeated, and needs no PATH
     #[arg(long = "remove", value_name = "FILE", requires = "parent")]
     removed_paths: Vec<String>,
+    /// Inherit the files that the node serves for the parent from the same paths, if they are unchanged
+    #[arg(long, requires_all = ["parent", "path"])]
+    skip_unchanged: bool,
+    /// Leave out the files of the parent that the directory PATH lacks; with --as, only those below that name
+    #[arg(long, requires_all = ["parent", "path"])]
+    remove_missing: bool,
     /// Name of PATH in the version
     #[arg(long = "as", value_name = "FILE", requires = "path")]
     file_name: Option<String>,
@@ -107,6 +113,8 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
             selection: selection.map(|file| file.patterns),
             part: arguments.part,
             follow_external_links: arguments.follow_external_links,
+            skip_unchanged: arguments.skip_unchanged,
+            remove_missing: arguments.remove_missing,
             appends: arguments.appendable.then_some(Appends {
                 dimension: arguments.append_dimension,
             }),

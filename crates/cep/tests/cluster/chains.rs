@@ -113,19 +113,19 @@ fn child_has_the_content_and_the_digest_of_the_same_parts_without_a_parent() {
     };
     publish("").expect_failure(2, &["was started with --parent ocean@v1"]);
     publish("--parent ocean@v1 --remove x").expect_failure(2, &["\"x\"", "does not exist"]);
-    // The removals of a failed publication, and of one that is repeated, do not count.
+    // The removals of a failed publication do not count. Those of a replaced one with other options do.
     publish("--parent ocean@v1 --remove b --offset 9 --file-size 9").expect_failure(2, &[]);
     publish("--parent ocean@v1 --remove h").expect_success();
     publish("--parent ocean@latest").expect_success();
     cluster
         .cep("seal ocean@v2 --expect-files 4")
-        .expect_failure(2, &["6"]);
+        .expect_failure(2, &["5"]);
     cluster
-        .cep("seal ocean@v2 --expect-files 6")
+        .cep("seal ocean@v2 --expect-files 5")
         .expect_success();
     cluster.restart_missing();
 
-    let files = [("a", 6), ("b", 1), ("c", 9), ("f", 7), ("g", 8), ("h", 5)];
+    let files = [("a", 6), ("b", 1), ("c", 9), ("f", 7), ("g", 8)];
     assert_files(&cluster, "v2", &files);
     seal_files(&cluster, "whole", 2, &files, "");
     let rows = run_json(&cluster, "ls");
