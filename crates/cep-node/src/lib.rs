@@ -22,7 +22,7 @@ use cep_server::{Demand, RangeServer};
 use cep_session::address::{bind_node_listener, find_advertised_ip, get_advertised_port};
 use cep_session::{EpochFile, Error, ErrorKind, PeerOptions, PeerSettings, SchedulerClient};
 use cep_store::cache::{CacheLocation, CacheStore};
-use cep_store::holder::{HolderStore, Monitor, NodeDirectory, NodeIdentity};
+use cep_store::holder::{HolderStore, MissingFileMonitor, Monitor, NodeDirectory, NodeIdentity};
 use cep_transport::{Config, Endpoint, Role};
 use tokio::net::TcpListener;
 
@@ -138,6 +138,7 @@ async fn serve_store(
         options.disk_timeout,
         options.peer.download_limit,
     );
+    let missing_files = MissingFileMonitor::new(store.clone());
     let mut holder = session::NodeServices {
         store,
         server,
@@ -173,6 +174,7 @@ async fn serve_store(
     tokio::select! {
         never = tasks.run() => match never {},
         never = tasks.scrub_forever(options.scrub) => match never {},
+        never = monitor_missing_files(missing_files) => match never {},
         never = cache.monitor_disk() => match never {},
         error = run_sessions => Err(error),
     }
@@ -257,6 +259,21 @@ fn start_monitor(store: Arc<HolderStore>) -> Result<mpsc::Sender<()>, Error> {
         .spawn(run_steps);
     thread.map_err(|error| Error::failed("start the monitor thread", error))?;
     Ok(sender)
+}
+
+/// Runs beside the search for changed files, one step of which can take minutes.
+async fn monitor_missing_files(mut monitor: MissingFileMonitor) -> std::convert::Infallible {
+    loop {
+        let start = Instant::now();
+        if monitor.has_missing_files() {
+            let run_step = move || {
+                monitor.run_step();
+                monitor
+            };
+            monitor = cep_session::run_blocking(run_step).await;
+        }
+        tokio::time::sleep(MONITOR_INTERVAL.max(start.elapsed())).await;
+    }
 }
 
 /// Returns the address to advertise, however long the schedulers take to elect a leader.

@@ -5,10 +5,10 @@
 //! and [`fs::copy`] all ignore that, so a written file goes through [`sync_file`] or [`close_file`].
 
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::IntoRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::filesystem::is_local_filesystem;
@@ -146,6 +146,20 @@ pub fn create_directories(directory: &Path) -> io::Result<()> {
     // Unlike `create_dir`, this succeeds if another process has just created the directory.
     fs::create_dir_all(directory)?;
     sync_directory(parent)
+}
+
+/// Takes all permissions of `directory` from other users. Some file systems have no modes, and only
+/// the owner may change them, so a failure is only logged.
+pub fn restrict_to_owner(directory: &Path) {
+    let result = directory
+        .metadata()
+        .and_then(|metadata| match metadata.mode() & 0o077 {
+            0 => Ok(()),
+            _ => fs::set_permissions(directory, Permissions::from_mode(metadata.mode() & !0o077)),
+        });
+    if let Err(error) = ignore_not_found(result) {
+        tracing::warn!("other users may be able to read the files in {directory:?}: {error}");
+    }
 }
 
 /// Turns the error for a missing file into `None`.

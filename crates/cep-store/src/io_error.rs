@@ -39,6 +39,19 @@ pub fn is_transient_error(error: &io::Error) -> bool {
     IoErrorClass::classify_error(error) == IoErrorClass::Transient
 }
 
+/// Turns an error that proves something about its file into `None`.
+pub(crate) fn keep_transient_error<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if !is_transient_error(&error) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Returns an error of the class [`IoErrorClass::Damaged`].
+pub(crate) fn describe_invalid_data(cause: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause.to_string())
+}
+
 /// A failed operation on a file or directory.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot {operation} {path:?}: {cause}{}", self.get_advice())]

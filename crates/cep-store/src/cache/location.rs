@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use cep_layout::NodeId;
 
+use crate::files::restrict_to_owner;
 use crate::ownership::is_empty_file;
 
 const OWNER_PREFIX: &str = "owner-";
@@ -43,6 +44,7 @@ impl CacheLocation {
     /// Creates the directory, and gives it the node's owner file in place of any other.
     pub(super) fn create_directory(&self) -> io::Result<()> {
         fs::create_dir_all(&self.directory)?;
+        restrict_to_owner(&self.directory);
         let owner_path =
             (!self.is_private(&self.directory)).then(|| self.directory.join(&self.owner_name));
         for path in list_owner_files(&self.directory) {

@@ -1,11 +1,13 @@
 //! What the kernel tells about the storage below a file system.
 
+mod direct_file;
 mod durability;
 mod ioctl;
 mod lease;
 mod mount_watcher;
 mod mounts;
 
+pub(crate) use direct_file::DirectFile;
 pub(crate) use durability::{Durability, DurabilityCache};
 pub(crate) use ioctl::read_filesystem_uuid;
 pub(crate) use lease::has_other_writer;

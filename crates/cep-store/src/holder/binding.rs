@@ -197,7 +197,7 @@ impl SealedRecords<'_> {
                 .ok();
             segments.par_iter_mut().try_for_each(|(_, segment)| {
                 let tree = segment.locate_tree();
-                let (rows, root) = tree.fold_rows(segment.get_groups(part_tree.as_ref()));
+                let (rows, root) = tree.fold_rows(segment.get_groups(part_tree.as_ref())?);
                 segment.is_verified = root == segment.root;
                 tree.write_rows(&file, &rows)
             })
@@ -312,9 +312,9 @@ impl BoundSegment {
     }
 
     /// Takes the group hashes from the part, or from the file if the part's are damaged.
-    fn get_groups(&self, part_tree: Option<&PartTree>) -> Row {
+    fn get_groups(&self, part_tree: Option<&PartTree>) -> std::io::Result<Row> {
         match part_tree {
-            Some(part_tree) => part_tree.derive_groups(&self.extent).groups,
+            Some(part_tree) => Ok(part_tree.derive_groups(&self.extent).groups),
             None => hash_readable_groups(&self.source, &self.extent, list_groups(&self.extent)),
         }
     }

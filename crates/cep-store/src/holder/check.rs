@@ -21,10 +21,11 @@ use super::groups::{
     find_differences, format_groups, hash_opened_groups, hash_readable_groups, is_group_readable,
     list_groups,
 };
-use super::scrub::direct_file::DirectFile;
 use super::segment::{Health, HeldSegment, UnsavedHashes};
 use super::source_file::{Fingerprint, SourceFile};
 use super::stored_tree::StoredTree;
+use crate::filesystem::DirectFile;
+use crate::io_error::{is_transient_error, keep_transient_error};
 
 /// The longest wait for the sync of repaired hashes, which then count as unsaved. A check that waited
 /// for the disk of the tree file would make its intact published file count as blocked, and then as lost.
@@ -43,13 +44,13 @@ pub(super) enum CheckScope {
 
 impl HeldSegment {
     /// Verifies the groups in `scope` and repairs the stored hashes. Returns whether the health has
-    /// changed.
-    pub(super) fn check(&self, files: &FileCache, scope: CheckScope) -> bool {
+    /// changed. After a transient error, the check has no result and the health stays as it was.
+    pub(super) fn check(&self, files: &FileCache, scope: CheckScope) -> io::Result<bool> {
         let guard = self.check_lock.lock();
         let previous = self.health.lock().clone();
         let source = &self.bound.source;
         let current_fingerprint = match scope {
-            CheckScope::Groups(_) | CheckScope::Direct => source.read_fingerprint(),
+            CheckScope::Groups(_) | CheckScope::Direct => source.try_read_fingerprint()?,
             CheckScope::ChangedFile(fingerprint) => fingerprint,
         };
         let mut health = Health {
@@ -69,7 +70,7 @@ impl HeldSegment {
             }
         };
         if checked.is_none() && health == previous {
-            return false;
+            return Ok(false);
         }
         // The check opens both files by path, so reads must stop using any that were replaced.
         files.close(&source.path);
@@ -79,10 +80,10 @@ impl HeldSegment {
             .for_each(|edges| files.close(&edges.path));
         if let Some(checked) = &checked {
             health.damaged_groups =
-                self.find_damaged_groups(checked.clone(), &previous.damaged_groups, is_direct);
+                self.find_damaged_groups(checked.clone(), &previous.damaged_groups, is_direct)?;
         }
         if guard.is_superseded() {
-            return false;
+            return Ok(false);
         }
         self.log_change(&previous, &health);
         if health.is_source_missing && !previous.is_source_missing {
@@ -95,7 +96,7 @@ impl HeldSegment {
             .subtract(&checked.unwrap_or_default());
         let is_changed = health != *current;
         *current = health;
-        is_changed
+        Ok(is_changed)
     }
 
     /// Reads each untested group alone, which makes it served or damaged, and then calls `record_change`.
@@ -105,7 +106,10 @@ impl HeldSegment {
         let previous = self.health.lock().clone();
         let find_untested = || self.health.lock().untested_groups.find_next(0);
         while let Some(group) = find_untested() {
-            let (groups, is_readable) = (RangeSet::from(group..group + 1), self.is_readable(group));
+            let Ok(is_readable) = self.is_readable(group) else {
+                break;
+            };
+            let groups = RangeSet::from(group..group + 1);
             let mut health = self.health.lock();
             health.untested_groups = health.untested_groups.subtract(&groups);
             if !is_readable {
@@ -119,9 +123,11 @@ impl HeldSegment {
         self.log_change(&previous, &health);
     }
 
-    fn is_readable(&self, group: u64) -> bool {
+    fn is_readable(&self, group: u64) -> io::Result<bool> {
         let mut sources = self.split_by_source((group..group + 1).into());
-        sources.all(|(source, _)| is_group_readable(source, &self.bound.extent, group))
+        sources.try_fold(true, |is_readable, (source, _)| {
+            Ok(is_readable && is_group_readable(source, &self.bound.extent, group)?)
+        })
     }
 
     /// Repeats one or two of the failed reads, which `attempt` selects. Returns whether one succeeds.
@@ -133,7 +139,7 @@ impl HeldSegment {
             failed.includes_tree,
         );
         drop(failed);
-        group.is_some_and(|group| self.is_readable(group))
+        group.is_some_and(|group| self.is_readable(group).unwrap_or(false))
             || includes_tree
                 && self
                     .get_tree()
@@ -159,7 +165,7 @@ impl HeldSegment {
     }
 
     /// Hashes `groups` in their files, and records which of them are unreadable.
-    fn hash_groups(&self, groups: RangeSet, is_direct: bool) -> Row {
+    fn hash_groups(&self, groups: RangeSet, is_direct: bool) -> io::Result<Row> {
         let (extent, mut hashes) = (&self.bound.extent, Vec::new());
         for (source, groups) in self.split_by_source(groups.clone()) {
             let row = if is_direct {
@@ -169,7 +175,7 @@ impl HeldSegment {
             } else {
                 hash_readable_groups(source, extent, groups)
             };
-            hashes.extend(row.iter());
+            hashes.extend(row?.iter());
         }
         hashes.sort_by_key(|&(node, _)| node);
         let row = Row::new(
@@ -183,7 +189,7 @@ impl HeldSegment {
             .collect();
         let mut failed = self.failed_reads.lock();
         failed.groups = failed.groups.subtract(row.indexes()).union(&unreadable);
-        row
+        Ok(row)
     }
 
     fn find_damaged_groups(
@@ -191,11 +197,11 @@ impl HeldSegment {
         checked: RangeSet,
         known_damage: &RangeSet,
         is_direct: bool,
-    ) -> RangeSet {
+    ) -> io::Result<RangeSet> {
         let bound = &self.bound;
         let tree = self.get_tree();
         let (stored, result) = tree.read_rows(&self.trees_path, &bound.extent);
-        self.failed_reads.lock().includes_tree = result.is_err();
+        self.failed_reads.lock().includes_tree = keep_transient_error(result)?.is_none();
         let expected = match stored.first() {
             Some(groups) => groups.clone(),
             None => Row::new(GROUP_LEVEL, list_groups(&bound.extent), vec![bound.root]),
@@ -211,8 +217,8 @@ impl HeldSegment {
         let expected = expected.map(|(_, hash)| hash).collect();
         let expected = Row::new(GROUP_LEVEL, checked.clone(), expected);
         let unchecked_damage = known_damage.subtract(&checked);
-        let actual = self.hash_groups(checked, is_direct);
-        find_differences(&expected, &actual).union(&unchecked_damage)
+        let actual = self.hash_groups(checked, is_direct)?;
+        Ok(find_differences(&expected, &actual).union(&unchecked_damage))
     }
 
     /// Hashes the whole segment, stores every hash that the root confirms, and returns the groups
@@ -222,16 +228,17 @@ impl HeldSegment {
         tree: &StoredTree,
         stored: &[Row],
         is_direct: bool,
-    ) -> RangeSet {
+    ) -> io::Result<RangeSet> {
         let bound = &self.bound;
         let groups = list_groups(&bound.extent);
-        let (actual, _) = tree.fold_rows(self.hash_published_groups(&stored[0], is_direct));
+        let (actual, _) = tree.fold_rows(self.hash_published_groups(&stored[0], is_direct)?);
         let (refolded, _) = tree.fold_rows(stored[0].clone());
         // Only a fragment has a backup.
-        let (backup, _) = tree.read_rows(
+        let (backup, result) = tree.read_rows(
             &self.trees_path.with_extension(BACKUP_EXTENSION),
             &bound.extent,
         );
+        keep_transient_error(result)?;
         let top_index = groups.bounds().unwrap_or_default().start >> stored.len();
         let mut trusted = HashMap::from([(top_index, bound.root)]);
         let mut confirmed = BTreeMap::new();
@@ -260,9 +267,12 @@ impl HeldSegment {
         *self.unsaved_hashes.lock() = unsaved.map(Arc::new);
         if let Err(error) = result {
             tracing::warn!(path = ?self.trees_path, "cannot repair hashes: {error}");
+            if !has_hashes && is_transient_error(&error) {
+                return Err(error);
+            }
         }
         if !has_hashes {
-            return groups.subtract(bound.get_absent_groups());
+            return Ok(groups.subtract(bound.get_absent_groups()));
         }
         tracing::info!(path = ?bound.source.path, "rebuilt the hashes of {}", bound.extent.format_runs());
         let damaged = actual[0]
@@ -280,18 +290,22 @@ impl HeldSegment {
         let edges = edges
             .filter(|group| trusted.contains_key(group))
             .map(|group| group..group + 1);
-        damaged.subtract(&bound.get_absent_groups().union(&edges.collect()))
+        Ok(damaged.subtract(&bound.get_absent_groups().union(&edges.collect())))
     }
 
     /// Returns the `stored` group hashes, in which those of the groups in files are computed anew.
-    fn hash_published_groups(&self, stored: &Row, is_direct: bool) -> Row {
-        let actual = self.hash_groups(self.bound.list_file_groups(), is_direct);
+    fn hash_published_groups(&self, stored: &Row, is_direct: bool) -> io::Result<Row> {
+        let actual = self.hash_groups(self.bound.list_file_groups(), is_direct)?;
         let mut actual = actual.iter().peekable();
         let hashes = stored.iter().map(|(node, stored_hash)| {
             let computed = actual.next_if(|(actual_node, _)| *actual_node == node);
             computed.map_or(stored_hash, |(_, hash)| hash)
         });
-        Row::new(GROUP_LEVEL, stored.indexes().clone(), hashes.collect())
+        Ok(Row::new(
+            GROUP_LEVEL,
+            stored.indexes().clone(),
+            hashes.collect(),
+        ))
     }
 
     fn write_hashes(&self, tree: &StoredTree, hashes: &BTreeMap<Node, Hash>) -> io::Result<()> {

@@ -14,6 +14,7 @@ use cep_proof::{Anchors, Block, Node, Tree, TreeSource};
 use super::file_cache::FileCache;
 use super::open_file::ReadMode;
 use super::segment::{HeldSegment, rank_reason};
+use crate::io_error::describe_invalid_data;
 
 /// Copies of one segment, each with its own leaves of a block.
 pub(super) type BlockShares = Vec<(Arc<HeldSegment>, RangeSet)>;
@@ -79,9 +80,9 @@ impl VerifiedShares {
             &request.anchors,
             leaves,
         );
-        let block = block.map_err(io::Error::other)?;
+        let block = block.map_err(describe_invalid_data)?;
         let verified = block.verify(&copy.bound.root, &payload, |_| None);
-        let mut verified = verified.map_err(io::Error::other)?;
+        let mut verified = verified.map_err(describe_invalid_data)?;
         self.hashes.extend(verified.hashes.iter());
         for run in block.offsets().iter() {
             let bytes;

@@ -8,7 +8,6 @@
 //! | `identity` | node | the node ID and the last port |
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
 //! | `incoming/ID.marker` | publisher | the state of a publication that is not confirmed |
-//! | `incoming/ID.unsynced-BOOT_ID` | publisher | the inodes of a sync that has not succeeded |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
 //! | `versions/VERSION/chain` | node | the chain of a version with a parent, for use until it is bound |
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
@@ -28,13 +27,12 @@ use walkdir::{DirEntry, WalkDir};
 
 use super::error::HolderError;
 use super::file_names::{
-    COPY_PREFIX, DATA_EXTENSION, PRESERVE_EXTENSION, TREES_EXTENSION, is_current_sync_record,
-    parse_marker_path,
+    COPY_PREFIX, DATA_EXTENSION, PRESERVE_EXTENSION, TREES_EXTENSION, parse_marker_path,
 };
 use super::index_file::{list_numbered, read_optional_index, write_index};
 use crate::directory_lock::{DirectoryLock, is_local_filesystem};
 use crate::file_lock::{LockMode, lock_file, try_lock_file};
-use crate::files::{create_directories, run_in_parallel};
+use crate::files::{create_directories, restrict_to_owner, run_in_parallel};
 use crate::filesystem::{Durability, DurabilityCache};
 use crate::io_error::IoContext;
 use crate::ownership::{find_foreign_file, is_empty_file, starts_with_record};
@@ -121,6 +119,10 @@ impl NodeDirectory {
         for directory in [self.get_incoming_directory(), self.root.join("versions")] {
             create_directories(&directory).context("create", &directory)?;
         }
+        // They have the bytes of datasets, which may be restricted.
+        for name in ["orphaned", "versions"] {
+            restrict_to_owner(&self.root.join(name));
+        }
         let path = self.get_incoming_lock_path();
         File::create(&path).context("create", &path)?;
         Ok(DirectoryLock::acquire(&self.root)?)
@@ -166,8 +168,8 @@ impl NodeDirectory {
         Ok(file)
     }
 
-    /// Removes the files that killed publishers have left, except their markers and sync records,
-    /// unless a publisher is running.
+    /// Removes the files that killed publishers have left, except their markers, unless
+    /// a publisher is running.
     pub(super) fn clean_incoming(&self) -> std::io::Result<()> {
         let lock = File::create(self.get_incoming_lock_path())?;
         if try_lock_file(&lock, LockMode::Exclusive)? {
@@ -177,7 +179,7 @@ impl NodeDirectory {
                 if !is_publication_file(&path) {
                     return Ok(());
                 }
-                if parse_marker_path(&path).is_none() && !is_current_sync_record(&path) {
+                if parse_marker_path(&path).is_none() {
                     fs::remove_file(path)?;
                 }
                 Ok::<_, std::io::Error>(())

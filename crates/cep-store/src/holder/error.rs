@@ -25,8 +25,8 @@ pub enum HolderError {
     #[error("{path:?} has changed since its publication, in {ranges}; publish it again")]
     Changed { path: PathBuf, ranges: String },
     #[error(
-        "{0:?} has other bytes on the disk than in the page cache, after a failed sync; write the \
-         file again"
+        "{0:?} has other bytes on the disk than in the page cache, so its writeback has failed, or \
+         it is being written; write the file again"
     )]
     NotWrittenBack(PathBuf),
     #[error(

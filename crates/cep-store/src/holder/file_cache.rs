@@ -38,7 +38,14 @@ impl FileCache {
         }
         let is_full = files.len() == files.cap().get();
         drop(files);
-        let file = Arc::new(ReadableFile::open(path)?);
+        let file = ReadableFile::open(path).or_else(|error| {
+            if !matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) {
+                return Err(error);
+            }
+            self.close_all();
+            ReadableFile::open(path)
+        });
+        let file = Arc::new(file?);
         if mode != ReadMode::Batched || !is_full {
             self.insert(file.clone());
         }

@@ -1,11 +1,8 @@
 //! The names of the files in a node's data directory.
 
 use std::path::Path;
-use std::sync::LazyLock;
 
 use cep_messages::publication::{PartNumber, PublicationId};
-
-use crate::directory_lock::BOOT_ID;
 
 pub(super) const SEGMENTS_EXTENSION: &str = "segments";
 
@@ -40,15 +37,6 @@ pub(super) fn parse_marker_path(path: &Path) -> Option<PublicationId> {
     let is_marker = path.extension()? == MARKER_EXTENSION;
     let stem = path.file_stem().filter(|_| is_marker)?.to_str()?;
     u64::from_str_radix(stem, 16).ok().map(PublicationId)
-}
-
-pub(super) static RECORD_EXTENSION: LazyLock<String> =
-    LazyLock::new(|| format!("unsynced-{}", BOOT_ID.as_deref().unwrap_or_default()));
-
-/// Returns whether `path` names a record that was created since the last boot.
-pub(super) fn is_current_sync_record(path: &Path) -> bool {
-    path.extension()
-        .is_some_and(|extension| *extension == **RECORD_EXTENSION)
 }
 
 /// Returns the part number in a stored `description`. A path or name there ends with a quote, so it

@@ -12,6 +12,8 @@ use rustix::fs::{Advice, fadvise};
 use super::open_file::{ReadAt, restart_call_clock};
 use super::progress::{check_not_cancelled, record_progress};
 use super::source_file::{SourceFile, SourceReader};
+use crate::filesystem::DirectFile;
+use crate::io_error::keep_transient_error;
 
 /// The groups that are read and hashed at a time. They stay in the processor's cache.
 const GROUPS_PER_READ: u64 = 16;
@@ -83,17 +85,39 @@ pub(super) fn read_groups(
 
 /// Hashes all groups of `extent` on the current thread pool.
 pub(super) fn hash_groups(file: &File, source: &SourceFile, extent: &Extent) -> io::Result<Row> {
+    hash_in_jobs(extent, |job| hash_run(file, source, extent, job))
+}
+
+/// Like [`hash_groups`], without the page cache.
+pub(super) fn hash_groups_on_disk(source: &SourceFile, extent: &Extent) -> io::Result<Row> {
+    hash_in_jobs(extent, |job| {
+        let offsets = extent.clip(get_group_bytes(job.clone())).bounds();
+        let file = DirectFile::open(&source.path, source.get_positions(offsets).end)?;
+        hash_run(&file, source, extent, job)
+    })
+}
+
+fn hash_run(
+    file: &dyn ReadAt,
+    source: &SourceFile,
+    extent: &Extent,
+    groups: Range<u64>,
+) -> io::Result<Vec<Hash>> {
+    let mut reader = SourceReader::new(file, source);
+    let (mut data, mut hashes) = (Vec::new(), Vec::new());
+    for run in split_into_reads(&groups.into()) {
+        let (_, row) = read_groups(&mut reader, extent, run, &mut data)?;
+        hashes.extend_from_slice(row.hashes());
+    }
+    Ok(hashes)
+}
+
+fn hash_in_jobs(
+    extent: &Extent,
+    hash_job: impl Fn(Range<u64>) -> io::Result<Vec<Hash>> + Send + Sync,
+) -> io::Result<Row> {
     let groups = list_groups(extent);
     let jobs: Vec<_> = split_runs(&groups, GROUPS_PER_JOB).collect();
-    let hash_job = |job: Range<u64>| {
-        let mut reader = SourceReader::new(file, source);
-        let (mut data, mut hashes) = (Vec::new(), Vec::new());
-        for run in split_into_reads(&job.into()) {
-            let (_, row) = read_groups(&mut reader, extent, run, &mut data)?;
-            hashes.extend_from_slice(row.hashes());
-        }
-        Ok(hashes)
-    };
     let hashes: Vec<_> = jobs
         .into_par_iter()
         .map(hash_job)
@@ -101,22 +125,27 @@ pub(super) fn hash_groups(file: &File, source: &SourceFile, extent: &Extent) -> 
     Ok(Row::new(GROUP_LEVEL, groups, hashes.concat()))
 }
 
-/// Returns whether the bytes of `extent` in `group` can be read. Read-ahead would wait for a bad sector nearby.
-pub(super) fn is_group_readable(source: &SourceFile, extent: &Extent, group: u64) -> bool {
-    File::open(&source.path).is_ok_and(|file| {
+/// Returns whether the bytes of `extent` in `group` can be read, or a transient error. Read-ahead
+/// would wait for a bad sector nearby.
+pub(super) fn is_group_readable(
+    source: &SourceFile,
+    extent: &Extent,
+    group: u64,
+) -> io::Result<bool> {
+    let result = File::open(&source.path).and_then(|file| {
         let _ = fadvise(&file, 0, None, Advice::Random);
-        read_groups(
-            &mut SourceReader::new(&file, source),
-            extent,
-            group..group + 1,
-            &mut Vec::new(),
-        )
-        .is_ok()
-    })
+        hash_run(&file, source, extent, group..group + 1)
+    });
+    Ok(keep_transient_error(result)?.is_some())
 }
 
 /// Hashes `groups` of `extent` on this thread. An unreadable group gets a hash that matches none.
-pub(super) fn hash_readable_groups(source: &SourceFile, extent: &Extent, groups: RangeSet) -> Row {
+/// Only a transient error fails the call.
+pub(super) fn hash_readable_groups(
+    source: &SourceFile,
+    extent: &Extent,
+    groups: RangeSet,
+) -> io::Result<Row> {
     hash_opened_groups(File::open(&source.path), source, extent, groups)
 }
 
@@ -126,24 +155,29 @@ pub(super) fn hash_opened_groups(
     source: &SourceFile,
     extent: &Extent,
     groups: RangeSet,
-) -> Row {
+) -> io::Result<Row> {
     let mut hashes = Vec::new();
-    if let Ok(file) = file {
+    if let Some(file) = keep_transient_error(file)? {
         let mut reader = SourceReader::new(&file, source);
         let mut data = Vec::new();
-        let mut hash_run =
-            |run| read_groups(&mut reader, extent, run, &mut data).map(|read| read.1);
+        let mut read_row = |run| {
+            keep_transient_error(
+                read_groups(&mut reader, extent, run, &mut data).map(|read| read.1),
+            )
+        };
         for run in split_into_reads(&groups) {
-            match hash_run(run.clone()) {
-                Ok(row) => hashes.extend_from_slice(row.hashes()),
-                Err(_) => hashes.extend(run.map(|group| {
-                    hash_run(group..group + 1).map_or(Hash::default(), |row| row.hashes()[0])
-                })),
+            if let Some(row) = read_row(run.clone())? {
+                hashes.extend_from_slice(row.hashes());
+                continue;
+            }
+            for group in run {
+                let row = read_row(group..group + 1)?;
+                hashes.push(row.map_or(Hash::default(), |row| row.hashes()[0]));
             }
         }
     }
     hashes.resize(groups.count() as usize, Hash::default());
-    Row::new(GROUP_LEVEL, groups, hashes)
+    Ok(Row::new(GROUP_LEVEL, groups, hashes))
 }
 
 fn split_runs(runs: &RangeSet, max_length: u64) -> impl Iterator<Item = Range<u64>> {

@@ -74,7 +74,7 @@ pub use error::HolderError;
 pub use file_sample::FileSample;
 pub use fragment::FetchBlock;
 pub use marker::PublicationMarker;
-pub use monitor::Monitor;
+pub use monitor::{MissingFileMonitor, Monitor};
 pub use open_file::{CallClock, ReadMode, ReadableFile};
 pub use pinned::{PinOptions, StagedCopies};
 pub use progress::{ProgressClock, record_progress};

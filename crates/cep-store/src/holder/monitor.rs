@@ -3,11 +3,13 @@
 //! It compares fingerprints, of all files in turn and at once of those that inotify names, and reads
 //! only the segments whose files have changed.
 
+mod missing_files;
 mod runner;
 mod watcher;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use cep_layout::VersionId;
 use parking_lot::Mutex;
@@ -19,6 +21,8 @@ use super::segment::{CopyKey, HeldSegment};
 use super::source_file::Fingerprint;
 use super::store::HolderStore;
 use crate::MountWatcher;
+use crate::io_error::keep_transient_error;
+pub use missing_files::MissingFileMonitor;
 use runner::{Job, JobRunner, JobTarget};
 use watcher::Watcher;
 
@@ -191,7 +195,7 @@ impl Monitor {
             let (changed, identified) = (self.changed.clone(), self.identified.clone());
             let (store, filesystems) = (self.store.clone(), filesystems.clone());
             self.create_check(key, move |segment| {
-                let metadata = segment.bound.source.path.metadata().ok();
+                let metadata = keep_transient_error(segment.bound.source.path.metadata()).ok()?;
                 if let Some(metadata) = &metadata
                     && !segment.is_pinned()
                     && !segment.is_known_file(metadata)
@@ -209,8 +213,9 @@ impl Monitor {
                     changed.lock().insert(key, fingerprint);
                     return None;
                 }
-                (fingerprint.is_none() != health.is_source_missing)
-                    .then_some(CheckScope::ChangedFile(fingerprint))
+                (fingerprint.is_none() != health.is_source_missing
+                    || segment.may_have_returned.load(Ordering::Relaxed))
+                .then_some(CheckScope::ChangedFile(fingerprint))
             })
         });
         self.runner.run_jobs(jobs.collect());
@@ -257,8 +262,10 @@ impl Monitor {
             path: segment.bound.source.path.clone(),
         };
         let check = move || {
-            if let Some(scope) = select_scope(&segment) {
-                store.check_segment(version, &segment, scope);
+            if let Some(scope) = select_scope(&segment)
+                && let Err(error) = store.check_segment(version, &segment, scope)
+            {
+                tracing::debug!(path = ?segment.bound.source.path, "cannot check a file: {error}");
             }
         };
         Some((target, Box::new(check)))

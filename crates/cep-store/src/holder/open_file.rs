@@ -16,6 +16,7 @@ use rustix::fs::{Advice, CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 
 use crate::IoErrorClass;
+use crate::filesystem::{DirectFile, is_local_filesystem};
 
 /// The number of `cachestat` on all architectures but Alpha and MIPS. It exists since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
@@ -93,6 +94,12 @@ impl ReadAt for File {
     }
 }
 
+impl ReadAt for DirectFile {
+    fn fill_buffer(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, position)
+    }
+}
+
 /// A published file or a tree file, open for reading.
 pub struct ReadableFile {
     file: File,
@@ -149,6 +156,10 @@ impl ReadableFile {
         &self.path
     }
 
+    pub(super) fn as_file(&self) -> &File {
+        &self.file
+    }
+
     pub fn device(&self) -> u64 {
         self.device
     }
@@ -199,6 +210,12 @@ impl ReadableFile {
         let page_bytes = rustix::param::page_size() as u64;
         let page_count = positions.end.div_ceil(page_bytes) - positions.start / page_bytes;
         Some(self.count_cached_pages(positions)? >= page_count)
+    }
+
+    /// Returns false only if a read of `positions` would certainly come from the disk.
+    pub(super) fn may_have_cached_pages(&self, positions: Range<u64>) -> bool {
+        // Stacked file systems keep the pages with another inode.
+        !is_local_filesystem(&self.file) || self.count_cached_pages(positions) != Some(0)
     }
 
     /// Unlike a read with `RWF_NOWAIT`, this starts no I/O.

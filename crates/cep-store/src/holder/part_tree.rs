@@ -62,7 +62,8 @@ impl<'a> PartTree<'a> {
     pub(super) fn verify_bytes(&self, file: &File) -> Result<(), HolderError> {
         let (source, extent) = (&self.part.source, &self.part.summary.extent);
         let actual = hash_groups(file, source, extent)
-            .unwrap_or_else(|_| hash_readable_groups(source, extent, list_groups(extent)));
+            .or_else(|_| hash_readable_groups(source, extent, list_groups(extent)))
+            .context("read", &source.path)?;
         self.check_unchanged(&find_differences(&self.groups, &actual))
     }
 

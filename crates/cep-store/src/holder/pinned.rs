@@ -7,7 +7,7 @@
 //! and their directory is synced. The index is the commit point, and the catalog entry follows it.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -216,8 +216,11 @@ impl StagedCopies {
     ) -> Result<(), HolderError> {
         let [data_path, trees_path] = [DATA_EXTENSION, TREES_EXTENSION]
             .map(|extension| self.directory.get_pinning_path(extension));
-        let data_file = File::create(&data_path).context("create", &data_path)?;
-        let trees_file = File::create(&trees_path).context("create", &trees_path)?;
+        // Other users can list the root of the data directory.
+        let mut options = File::options();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        let data_file = options.open(&data_path).context("create", &data_path)?;
+        let trees_file = options.open(&trees_path).context("create", &trees_path)?;
         // Proofs read whole pages of hashes, also beside absent groups.
         let tree_bytes = self
             .segments

@@ -1,6 +1,5 @@
 //! The check of whole segments on an operator's request, and the report of what the node lacks.
 
-pub(super) mod direct_file;
 pub(super) mod isolation;
 pub(super) mod page_cache;
 mod recheck;
@@ -157,7 +156,7 @@ impl HolderStore {
             } else {
                 CheckScope::Direct
             };
-            self.check_segment(version, copy, scope);
+            (self.check_segment(version, copy, scope)).context("check", &source.path)?;
             checked_bytes.fetch_add(extent.byte_count(), Ordering::Relaxed);
         }
         Ok(())

@@ -6,7 +6,7 @@ mod verified_source;
 use std::cell::Cell;
 use std::io;
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use cep_layout::{Hash, RangeSet, SegmentId};
@@ -74,6 +74,8 @@ pub(super) struct HeldSegment {
     pub missing_since: MissingSince,
     /// Whether the last scrub has found its file changed, and could not sync it.
     pub is_unsynced: AtomicBool,
+    /// Whether a path above its missing file has appeared since the last check.
+    pub may_have_returned: AtomicBool,
     pub check_lock: CheckLock,
     pub failed_reads: Mutex<FailedReads>,
     /// If set, reads use it in place of the tree file.
@@ -107,6 +109,7 @@ impl HeldSegment {
             is_unidentified: AtomicBool::default(),
             missing_since: MissingSince::default(),
             is_unsynced: AtomicBool::default(),
+            may_have_returned: AtomicBool::default(),
             check_lock: CheckLock::default(),
             failed_reads: Mutex::default(),
             unsaved_hashes: Mutex::default(),
@@ -130,6 +133,10 @@ impl HeldSegment {
         }
         let failed_groups = health.damaged_groups.union(&health.untested_groups);
         failed_groups.union(self.bound.get_absent_groups())
+    }
+
+    pub(super) fn is_source_missing(&self) -> bool {
+        self.health.lock().is_source_missing
     }
 
     /// Returns whether the file is present and has no known damage.
@@ -259,6 +266,7 @@ impl HeldSegment {
         if self.health.lock().is_source_missing {
             // `NotHeld` covers the whole segment, of which the node may have other fragments.
             return BlockOutcome::absent(match self.bound.fragment {
+                _ if self.may_have_returned.load(Ordering::Relaxed) => Absence::Untested,
                 Some(_) => Absence::NotPublished,
                 None => Absence::NotHeld,
             });

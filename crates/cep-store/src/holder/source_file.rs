@@ -13,6 +13,7 @@ use cep_messages::pull::Absence;
 use serde::{Deserialize, Serialize};
 
 use super::open_file::ReadAt;
+use crate::io_error::keep_transient_error;
 
 /// Runs that are at most this far apart are read together: copying the gap costs less than a call.
 const MAX_READ_GAP_BYTES: u64 = 16 << 10;
@@ -83,7 +84,13 @@ impl SourceFile {
 
     /// Returns the current fingerprint, or `None` if the file is inaccessible.
     pub(super) fn read_fingerprint(&self) -> Option<Fingerprint> {
-        self.path.metadata().ok().as_ref().map(Fingerprint::from)
+        self.try_read_fingerprint().unwrap_or_default()
+    }
+
+    /// Like [`Self::read_fingerprint`], and returns a transient error.
+    pub(super) fn try_read_fingerprint(&self) -> io::Result<Option<Fingerprint>> {
+        let metadata = keep_transient_error(self.path.metadata())?;
+        Ok(metadata.as_ref().map(Fingerprint::from))
     }
 }
 

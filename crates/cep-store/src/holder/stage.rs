@@ -9,14 +9,16 @@ use std::path::{Path, PathBuf};
 
 use cep_layout::{Extent, Hash, split_at_segment_limit};
 use cep_messages::publication::{PartSummary, PublicationId};
+use cep_proof::Row;
 use rayon::prelude::*;
 
 use super::directory::NodeDirectory;
 use super::error::HolderError;
 use super::file_names::PRESERVE_EXTENSION;
-use super::file_sync::{check_written_back, sync_with_record};
+use super::file_sync::{check_written_back, sync_files};
 use super::groups::{fold_groups, hash_groups, list_groups};
 use super::index_file::write_index;
+use super::open_file::ReadableFile;
 use super::part::Part;
 use super::parts::{HASHES_EXTENSION, Publication};
 use super::progress::record_progress;
@@ -24,6 +26,7 @@ use super::recent_change::{may_have_running_write, wait_for_timestamp_intervals}
 use super::run_on_all_cores;
 use super::scan::Scan;
 use super::scanned_file::ScannedFile;
+use super::source_file::SourceFile;
 use crate::files::sync_file;
 use crate::io_error::IoContext;
 
@@ -76,11 +79,8 @@ impl StagedPublication {
         }
         let hashes_path = staged.path.with_extension(HASHES_EXTENSION);
         // After a sync, even a write to a mapped page changes the timestamps of its file.
-        sync_with_record(&files, &staged.path)?;
-        run_on_all_cores(|| {
-            hash_parts(&mut parts, &hashes_path)?;
-            check_written_back(&parts, directory)
-        })?;
+        sync_files(&files)?;
+        run_on_all_cores(|| hash_parts(&mut parts, &hashes_path))?;
         description.extend(other_descriptions.iter().map(|line| format!("\n{line}")));
         write_index(
             &staged.path,
@@ -148,6 +148,17 @@ fn split_into_parts(files: &[ScannedFile]) -> (Vec<Part>, Vec<usize>) {
     (parts, preserved_indexes)
 }
 
+/// Returns the group hashes of `extent` of `source`, which both the page cache and the disk yield.
+fn hash_synced_bytes(source: &SourceFile, extent: &Extent) -> Result<Row, HolderError> {
+    let file = ReadableFile::open(&source.path).context("open", &source.path)?;
+    let may_be_cached = file.may_have_cached_pages(source.get_positions(extent.bounds()));
+    let groups = hash_groups(file.as_file(), source, extent).context("read", &source.path)?;
+    if may_be_cached {
+        check_written_back(source, extent, &groups)?;
+    }
+    Ok(groups)
+}
+
 /// Sets the root of each part, and writes its group hashes to `hashes_path`.
 fn hash_parts(parts: &mut [Part], hashes_path: &Path) -> Result<(), HolderError> {
     let output = File::create(hashes_path).context("create", hashes_path)?;
@@ -157,9 +168,7 @@ fn hash_parts(parts: &mut [Part], hashes_path: &Path) -> Result<(), HolderError>
              source,
              hashes_offset,
          }| {
-            let file = File::open(&source.path).context("open", &source.path)?;
-            let groups =
-                hash_groups(&file, source, &summary.extent).context("read", &source.path)?;
+            let groups = hash_synced_bytes(source, &summary.extent)?;
             // Other writers of a shared file change its fingerprint, so only a truncation, which fails
             // the read, is an error here. The seal hashes a file again if its fingerprint differs.
             if groups.hashes().len() > 1 {

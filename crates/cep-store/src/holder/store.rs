@@ -35,7 +35,7 @@ use super::version::{HeldVersion, read_index_if_readable};
 use crate::BlockSource;
 use crate::directory_lock::DirectoryLock;
 use crate::filesystem::{Durability, DurabilityCache};
-use crate::io_error::IoContext;
+use crate::io_error::{IoContext, IoError, IoErrorClass};
 
 /// The copy from which a block is read.
 pub struct BlockLocation {
@@ -78,6 +78,9 @@ pub struct HolderStore {
     failed_saves: Mutex<BTreeSet<VersionId>>,
     /// The segments that a check has left damaged since the monitor last took them.
     pub(super) newly_damaged: Mutex<BTreeSet<(VersionId, CopyKey)>>,
+    /// The segments whose files a check has found missing since the [`MissingFileMonitor`](super::MissingFileMonitor)
+    /// last took them.
+    pub(super) newly_missing: Mutex<Vec<(VersionId, CopyKey)>>,
     lock: DirectoryLock,
 }
 
@@ -125,6 +128,7 @@ impl HolderStore {
             unsaved: Mutex::default(),
             failed_saves: Mutex::default(),
             newly_damaged: Mutex::default(),
+            newly_missing: Mutex::default(),
             lock,
         };
         store.examine_all_mounts();
@@ -265,7 +269,7 @@ impl HolderStore {
         version: VersionId,
         segment: &HeldSegment,
         scope: CheckScope,
-    ) {
+    ) -> std::io::Result<()> {
         let get_inode = || {
             segment
                 .health
@@ -274,7 +278,14 @@ impl HolderStore {
                 .map(|fingerprint| fingerprint.inode)
         };
         let previous_inode = get_inode();
-        if segment.check(&self.files, scope) {
+        let is_changed = segment.check(&self.files, scope)?;
+        if segment.may_have_returned.swap(false, Ordering::Relaxed) || is_changed {
+            self.unlisted.lock().insert(version);
+            if segment.is_source_missing() {
+                self.newly_missing.lock().push((version, segment.get_key()));
+            }
+        }
+        if is_changed {
             if get_inode() != previous_inode {
                 self.replaced_files
                     .lock()
@@ -291,6 +302,7 @@ impl HolderStore {
                 .lock()
                 .insert((version, segment.get_key()));
         }
+        Ok(())
     }
 
     pub(super) fn record_health_change(&self, version: VersionId) {
@@ -429,7 +441,7 @@ impl HolderStore {
         mode: ReadMode,
         payload: &mut Vec<u8>,
     ) -> Result<BlockOutcome, CacheMiss> {
-        if self.split_block(version, block, &copy).is_some() {
+        if copy.is_source_missing() || self.split_block(version, block, &copy).is_some() {
             return match mode {
                 ReadMode::Blocking => Ok(self.read_block(version, block, payload)),
                 _ => Err(CacheMiss::MayBlock),
@@ -516,7 +528,7 @@ impl HolderStore {
         version: VersionId,
         block: &BlockRequest,
         payload: &mut Vec<u8>,
-    ) -> Result<BlockOutcome, HolderError> {
+    ) -> Result<BlockOutcome, IoError> {
         let copy = match self.find_best_copy(version, block) {
             Ok(copy) => copy,
             Err(reason) => return Ok(BlockOutcome::absent(reason)),
@@ -525,7 +537,23 @@ impl HolderStore {
             Some(shares) => read_combined_block(&shares, &self.files, block, payload),
             None => copy.read_block(&self.files, block, ReadMode::Blocking, payload),
         };
-        Ok(result.context("read a block of", &copy.bound.source.path)?)
+        result.context("read a block of", &copy.bound.source.path)
+    }
+
+    /// Checks the groups of `block` in each of its copies, and returns any transient error.
+    fn check_copies(&self, version: VersionId, block: &BlockRequest) -> std::io::Result<()> {
+        let (layer, segment) = self.resolve_segment(version, block.segment);
+        let Some(held) = self.get_version(layer) else {
+            return Ok(());
+        };
+        let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
+        // A read that has failed slowly has made its own file count as blocked.
+        let best_copy = self.find_best_copy(version, block);
+        let best_key = best_copy.map(|copy| copy.get_key());
+        held.iter_copies(segment)
+            .filter(|copy| Ok(copy.get_key()) == best_key || !self.is_blocked(copy))
+            .map(|copy| self.check_segment(layer, copy, CheckScope::Groups(groups.clone())))
+            .fold(Ok(()), Result::and)
     }
 }
 
@@ -536,15 +564,31 @@ impl BlockSource for HolderStore {
         block: &BlockRequest,
         payload: &mut Vec<u8>,
     ) -> BlockOutcome {
+        let (layer, _) = self.resolve_segment(version, block.segment);
+        // A missing file may have returned since its last check.
+        if let Ok(copy) = self.find_best_copy(version, block)
+            && copy.is_source_missing()
+            && (self.check_segment(layer, &copy, CheckScope::Groups(RangeSet::new()))).is_err()
+        {
+            return BlockOutcome::absent(Absence::Untested);
+        }
+        let mut is_check_failed = false;
         let result = self.read_best_copy(version, block, payload).or_else(|_| {
             // The check retires the unreadable groups, so that the others can be served.
             if !self.record_untested_groups(version, block) {
-                self.check_block(version, block);
+                is_check_failed = self.check_copies(version, block).is_err();
             }
             self.read_best_copy(version, block, payload)
         });
         result.unwrap_or_else(|error| {
             tracing::warn!("{error}");
+            if (is_check_failed || error.get_class() == IoErrorClass::Transient)
+                && let Ok(copy) = self.find_best_copy(version, block)
+            {
+                copy.add_untested_groups(&block.leaves.iter().map(get_covering_groups).collect());
+                self.record_failed_read(layer, &copy);
+                return BlockOutcome::absent(Absence::Untested);
+            }
             BlockOutcome::absent(match self.record_untested_groups(version, block) {
                 true => Absence::Untested,
                 false => Absence::Damaged,
@@ -553,19 +597,8 @@ impl BlockSource for HolderStore {
     }
 
     fn check_block(&self, version: VersionId, block: &BlockRequest) {
-        let (layer, segment) = self.resolve_segment(version, block.segment);
-        let Some(held) = self.get_version(layer) else {
-            return;
-        };
-        let groups: RangeSet = block.leaves.iter().map(get_covering_groups).collect();
-        // A read that has failed slowly has made its own file count as blocked.
-        let best_copy = self.find_best_copy(version, block);
-        let best_key = best_copy.map(|copy| copy.get_key());
-        for copy in held
-            .iter_copies(segment)
-            .filter(|copy| Ok(copy.get_key()) == best_key || !self.is_blocked(copy))
-        {
-            self.check_segment(layer, copy, CheckScope::Groups(groups.clone()));
+        if let Err(error) = self.check_copies(version, block) {
+            tracing::warn!("cannot check a block: {error}");
         }
     }
 }

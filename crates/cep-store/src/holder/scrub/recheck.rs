@@ -44,11 +44,7 @@ impl HolderStore {
         let is_flushed = flush_source_file(std::slice::from_ref(copy)).is_ok();
         let groups = copy.bound.list_file_groups();
         let first = groups.find_next(0).map(|group| group..group + 1);
-        self.check_segment(
-            version,
-            copy,
-            CheckScope::Groups(first.into_iter().collect()),
-        );
-        is_flushed
+        let scope = CheckScope::Groups(first.into_iter().collect());
+        self.check_segment(version, copy, scope).is_ok() && is_flushed
     }
 }

@@ -11,6 +11,7 @@ use cep_proof::{Anchors, Block, Node, Tree, TreeSource};
 use crate::holder::binding::BoundSegment;
 use crate::holder::groups::{get_covering_groups, get_group_bytes};
 use crate::holder::source_file::append_subset;
+use crate::io_error::describe_invalid_data;
 
 /// Some whole groups of a source, which are read only once, since the file may change.
 pub(super) struct VerifiedSource<S> {
@@ -41,11 +42,11 @@ impl<S: TreeSource<Error = io::Error>> VerifiedSource<S> {
 
         let (anchors, mut payload) = (Anchors::root(), Vec::new());
         let block = Block::new(Tree::new(&segment.extent), leaves, &anchors, leaves);
-        let block = block.map_err(io::Error::other)?;
+        let block = block.map_err(describe_invalid_data)?;
         block.encode(&mut loaded, &mut payload)?;
         block
             .verify(&segment.root, &payload, |_| None)
-            .map_err(io::Error::other)?;
+            .map_err(describe_invalid_data)?;
         Ok(loaded)
     }
 }

@@ -139,7 +139,7 @@ fn rebuild_overwrites_no_hash_that_it_cannot_confirm() {
     let (stored, result) = tree.read_rows(fixture.directory.path(), &segment.bound.extent);
     assert!(result.is_err());
 
-    segment.rebuild_tree(tree, &stored, false);
+    segment.rebuild_tree(tree, &stored, false).unwrap();
 
     assert_eq!(fixture.find_missing_bytes(&sealed), get_groups(6..7));
 }
@@ -380,4 +380,38 @@ fn segment_is_served_although_its_rebuilt_hashes_cannot_be_written() {
     scrub();
     assert_eq!(fixture.find_missing_bytes(&sealed), []);
     assert!(fs::read(&path).unwrap() == expected_hashes);
+}
+
+#[test]
+fn returned_file_is_untested_until_a_pull_finds_it() {
+    let mut fixture = Fixture::new();
+    let [directory, moved] = ["store", "moved"].map(|name| fixture.directory.path().join(name));
+    fs::create_dir_all(directory.join("array")).unwrap();
+    fixture.path = directory.join("array/a");
+    fs::write(&fixture.path, &fixture.content).unwrap();
+    fixture.publish(&fixture.describe_source(&[])).unwrap();
+    let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+    fixture.writer.bind_parts(&sealed.get_records()).unwrap();
+    let mut monitor = MissingFileMonitor::new(fixture.store.clone());
+    let mut list = AbsenceList::new(fixture.store.clone(), 0);
+    let mut find_listed_reason = || {
+        monitor.run_step();
+        let mut entries = list.list_absences(VERSION).segments.into_iter();
+        entries.find_map(|(reason, ids)| ids.contains(0).then_some(reason))
+    };
+
+    fs::rename(&directory, &moved).unwrap();
+    let missing = BlockOutcome::absent(Absence::NotHeld);
+    assert_eq!(fixture.get_outcome(0..1), missing);
+    assert_eq!(find_listed_reason(), Some(Absence::NotHeld));
+
+    fs::create_dir(&directory).unwrap();
+    assert_eq!(find_listed_reason(), Some(Absence::Untested));
+    assert_eq!(fixture.get_outcome(0..1), missing);
+    assert_eq!(find_listed_reason(), Some(Absence::NotHeld));
+
+    fs::rename(&moved, &directory).unwrap();
+    assert_eq!(find_listed_reason(), Some(Absence::Untested));
+    assert_eq!(fixture.get_outcome(0..1), BlockOutcome::Complete);
+    assert_eq!(find_listed_reason(), None);
 }

@@ -618,7 +618,9 @@ fn report_counts_no_copy_that_its_check_has_not_read() {
 
     fs::remove_file(&fixture.path).unwrap();
     let newer = store.get_segment(VERSION, (0, 2)).unwrap();
-    store.check_segment(VERSION, &newer, check::CheckScope::ChangedFile(None));
+    store
+        .check_segment(VERSION, &newer, check::CheckScope::ChangedFile(None))
+        .unwrap();
     assert!(!has_copy());
 
     let (orphan, _) = fixture.writer.list_orphans().unwrap().remove(0);
@@ -682,4 +684,21 @@ fn fingerprint_is_not_trusted_if_its_file_was_open_for_writing() {
     let is_unchanged = source.read_fingerprint() == Some(source.fingerprint);
     assert!(!(is_unchanged && recent_change::has_reliable_timestamps(&file)));
     assert_eq!(fixture.list_parts().unwrap().len(), 1);
+}
+
+#[test]
+fn start_takes_the_existing_directories_of_copies_from_other_users() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let fixture = Fixture::new();
+    let paths = ["versions", "orphaned"].map(|name| fixture.store.directory.root().join(name));
+    for path in &paths {
+        fs::create_dir_all(path).unwrap();
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+
+    let _fixture = fixture.restart();
+
+    let modes = paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(modes, [0o700; 2]);
 }

@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use cep_layout::{VersionId, VersionInfo};
 
 use super::HolderWriter;
-use crate::files::{create_directories, get_parent_directory, ignore_not_found, sync_directory};
+use crate::files::{
+    create_directories, get_parent_directory, ignore_not_found, restrict_to_owner, sync_directory,
+};
 use crate::holder::directory::is_version_file;
 use crate::holder::error::HolderError;
 use crate::holder::file_names::{DATA_EXTENSION, SEGMENTS_EXTENSION};
@@ -144,6 +146,7 @@ impl HolderWriter {
         );
         let target = parent.join(format!("{}.{:016x}", stem.display(), rand::random::<u64>()));
         create_directories(&parent).context("create", &parent)?;
+        restrict_to_owner(&parent);
         move_directory(directory, &target)?;
         tracing::warn!("moved {directory:?} to {target:?}, since no removal confirms its deletion");
         Ok(())

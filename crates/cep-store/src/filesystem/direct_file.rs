@@ -1,4 +1,8 @@
-//! Reads with `O_DIRECT`, for files whose pages cannot be evicted from the page cache.
+//! Reads with `O_DIRECT`, which show what the disk has and leave the page cache as it is.
+//!
+//! After a failed writeback, Linux keeps the pages as clean, and returns the error to only one later
+//! sync of any process. A successful sync of a descriptor that was opened after a write therefore
+//! does not prove that the disk has the bytes. Only such a read does.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -7,7 +11,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use crate::holder::open_file::ReadAt;
+use crate::files::evict_clean_pages;
 
 /// The alignment of the address, the position and the length of a read.
 const ALIGNMENT_BYTES: u64 = 4096;
@@ -43,9 +47,14 @@ impl DirectFile {
             Err(error) if is_unsupported(&error) => None,
             result => Some(result?),
         };
+        let buffered = File::open(path)?;
+        if direct.is_none() {
+            // The reads then reach the disk, unless a process maps the pages.
+            let _ = evict_clean_pages(&buffered);
+        }
         Ok(Self {
             direct,
-            buffered: File::open(path)?,
+            buffered,
             end_position,
             window: RefCell::default(),
         })
@@ -72,16 +81,15 @@ impl DirectFile {
         output.copy_from_slice(&window.buffer[index..index + output.len()]);
         Ok(())
     }
-}
 
-impl ReadAt for DirectFile {
-    fn fill_buffer(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
+    /// Fails if the file ends before `buffer` is full.
+    pub fn read_exact_at(&self, buffer: &mut [u8], position: u64) -> io::Result<()> {
         let result = self
             .direct
             .as_ref()
             .map(|file| self.read_directly(file, buffer, position));
         let result = result.filter(|result| !result.as_ref().is_err_and(is_unsupported));
-        result.unwrap_or_else(|| self.buffered.fill_buffer(buffer, position))
+        result.unwrap_or_else(|| self.buffered.read_exact_at(buffer, position))
     }
 }
 
@@ -125,9 +133,9 @@ mod tests {
             7..9,
         ] {
             let mut actual = vec![0; range.len()];
-            file.fill_buffer(&mut actual, range.start as u64).unwrap();
+            file.read_exact_at(&mut actual, range.start as u64).unwrap();
             assert!(actual == content[range.clone()], "{range:?}");
         }
-        assert!(file.fill_buffer(&mut [0; 2], 5_000_000).is_err());
+        assert!(file.read_exact_at(&mut [0; 2], 5_000_000).is_err());
     }
 }
