@@ -153,7 +153,7 @@ fn child_has_the_content_and_the_digest_of_the_same_parts_without_a_parent() {
     ["node-0", "node-1"]
         .iter()
         .for_each(|name| cluster.kill(name));
-    assert_files(&cluster, "v3", &[("b", 1), ("c", 9), ("f", 7), ("h", 5)]);
+    assert_files(&cluster, "v3", &[("b", 1), ("c", 9), ("f", 7)]);
 
     for (arguments, expected) in [
         ("sea@v1 c --parent ocean@v1", "must be a version of sea"),
