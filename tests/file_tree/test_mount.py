@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,11 +15,13 @@ from harness.file_tree import (
     MIB,
     count_sent_bytes,
     create_content,
+    measure_call,
     start_mount,
     start_server,
+    unmount,
     write_files,
 )
-from harness.local_cluster import Cluster
+from harness.local_cluster import BINARY, Cluster
 
 
 def test_the_tree_has_the_published_files(
@@ -130,21 +133,49 @@ def test_the_process_ends_cleanly(
             with open(tmp_path / version / "a.txt"):
                 server.process.terminate()
                 assert server.process.wait(10) == 0
-    assert not tmp_path.is_mount()
+            with pytest.raises(OSError, match=os.strerror(errno.ENOTCONN)):
+                (tmp_path / version / "a.txt").read_bytes()
+    assert not os.listdir(tmp_path)
 
 
 @pytest.mark.usefixtures("mountpoint")
-def test_a_killed_mount_does_not_look_empty(cluster: Cluster, version: str, tmp_path: Path) -> None:
+def test_a_killed_mount_is_replaced_and_never_looks_empty(
+    cluster: Cluster, version: str, tmp_path: Path
+) -> None:
+    path, errors, has_ended = tmp_path / version / "a.txt", set(), threading.Event()
+
+    def collect_errors() -> None:
+        while not has_ended.is_set():
+            errors.add(getattr(measure_call(path.read_bytes)[0], "errno", None))
+
     with start_server(cluster.config, "mount", tmp_path) as server:
         server.process.kill()
-    try:
-        with pytest.raises(OSError) as error:
-            (tmp_path / version / "a.txt").stat()
-        result = cluster.run_command("mount", tmp_path, check=False)
-    finally:
-        subprocess.run(["fusermount3", "-u", tmp_path], check=True)
-    assert error.value.errno == errno.ENOTCONN
-    assert result.returncode == 2 and "fusermount3 -u" in result.stderr
+        server.process.wait()
+        command = ["setpriv", "--bounding-set=-sys_admin"] if os.geteuid() == 0 else []
+        command += [str(BINARY), "mount", str(tmp_path), "--config", str(cluster.config)]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+        assert result.returncode == 2 and "fusermount3 -u" in result.stderr
+        if os.geteuid() != 0:
+            return
+        (thread := threading.Thread(target=collect_errors, daemon=True)).start()
+        with start_server(cluster.config, "mount", f"{tmp_path}/"):
+            assert path.read_bytes() == b"a.txt"
+            has_ended.set()
+            thread.join()
+    assert errors <= {None, errno.ENOTCONN}
+    assert not os.listdir(tmp_path)
+
+
+@pytest.mark.usefixtures("mountpoint", "version")
+def test_one_of_concurrent_mounts_gets_the_directory(cluster: Cluster, tmp_path: Path) -> None:
+    command = [str(BINARY), "mount", str(tmp_path), "--config", str(cluster.config)]
+    processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(4)]
+    mount_count = sum(bool(process.stdout and process.stdout.readline()) for process in processes)
+    for _ in range(mount_count):
+        unmount(tmp_path)
+    for process in processes:
+        process.communicate(timeout=60)
+    assert sorted(process.returncode for process in processes) == [0, 2, 2, 2]
 
 
 def test_bad_arguments_are_refused(cluster: Cluster, tmp_path: Path) -> None:
@@ -152,6 +183,7 @@ def test_bad_arguments_are_refused(cluster: Cluster, tmp_path: Path) -> None:
         ([tmp_path / "none"], "No such file"),
         ([cluster.directory], "is not empty"),
         ([tmp_path, "--memory", "1MB"], "below the minimum"),
+        ([tmp_path, "--page-cache", "--wait-for-holders=1m"], "cannot be used with"),
     ]:
         result = cluster.run_command("mount", *arguments, check=False)
         assert result.returncode == 2 and message in result.stderr

@@ -18,10 +18,12 @@ NODES = [f"node-{index}" for index in range(5)]
 METRICS_PORT = 9000
 # The value of `CEP_AGENT` on each host of clients. Empty uses the running agent.
 CLIENT_HOSTS = {"direct-host": "off", "agent-host": ""}
+# The directory and the options of each mount of such a host.
+MOUNT_OPTIONS = {"mount": ["--wait-for-holders=0"], "waiting-mount": []}
 
 
 class Deployment:
-    """Three schedulers, the nodes, an agent, and a mount and a gateway on each host of clients."""
+    """Three schedulers, the nodes, an agent, and mounts and a gateway on each host of clients."""
 
     def __init__(self, record_directory: Path) -> None:
         self.record_directory = record_directory
@@ -64,10 +66,12 @@ class Deployment:
                 text=True,
             )
 
-    def start_file_server(self, host: str, subcommand: str, *arguments: object) -> dict[str, str]:
+    def start_file_server(
+        self, host: str, subcommand: str, *arguments: object, log_name: str = ""
+    ) -> dict[str, str]:
         """Starts `cep mount` or `cep gateway`, and returns the fields of its JSON line."""
         command = [BINARY, subcommand, "--memory=128MiB", *arguments]
-        process = self.start_on_host(host, subcommand, *command)
+        process = self.start_on_host(host, log_name or subcommand, *command)
         self.file_servers[host].append(process)
         assert process.stdout
         fields: dict[str, str] = json.loads(process.stdout.readline())
@@ -76,8 +80,12 @@ class Deployment:
     def start_clients(self, host: str, groups: list[str], seed: int) -> list[subprocess.Popen[str]]:
         """Starts one process of `client.py` for each of `groups`."""
         directory = self.directory / host
-        (directory / "mount").mkdir(parents=True)
-        self.start_file_server(host, "mount", directory / "mount")
+        for name, options in MOUNT_OPTIONS.items():
+            (directory / name).mkdir(parents=True)
+            self.start_file_server(host, "mount", directory / name, *options, log_name=name)
+        (directory / "waiting-mount.log").symlink_to(
+            (self.record_directory / f"{host}-waiting-mount.log").resolve()
+        )
         (directory / "gateway.json").write_text(json.dumps(self.start_file_server(host, "gateway")))
         command = [sys.executable, "-B", Path(__file__).with_name("client.py")]
         command += [self.record_directory, directory, str(seed)]
@@ -119,8 +127,8 @@ class Deployment:
         return crashes + [f"{x.name} has a panic" for x in logs if b"panicked" in x.read_bytes()]
 
     def stop_file_servers(self) -> None:
-        for host in self.file_servers:
-            unmount(self.directory / host / "mount")
+        for host, name in itertools.product(self.file_servers, MOUNT_OPTIONS):
+            unmount(self.directory / host / name)
         for process in itertools.chain(*self.file_servers.values()):
             process.terminate()
             process.wait(30)

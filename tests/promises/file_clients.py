@@ -6,11 +6,13 @@ import functools
 import http.client
 import json
 import os
+import re
 import threading
 import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +21,7 @@ import botocore.config
 import botocore.exceptions
 import netCDF4
 import numpy as np
+from read_checks import WAITING_MOUNT
 from records import Outcome, Read
 from session import ReadError, Session, consume_blocks
 
@@ -28,6 +31,7 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 HTTP_OUTCOMES: dict[int, Outcome] = {404: "absent", 503: "failed"}
 ERRNO_OUTCOMES: dict[int | None, Outcome] = {errno.ENOENT: "absent", errno.EIO: "failed"}
 BLOCK_BYTES = 1 << 18
+REPORT_PATTERN = re.compile(rb"(\d{4}-\S+Z) .* has waited ")
 # The creation of a client of boto3 is not thread-safe.
 S3_LOCK = threading.Lock()
 
@@ -72,10 +76,10 @@ def record_call(session: Session, read: Read) -> Iterator[None]:
             raise ReadError(ERRNO_OUTCOMES.get(error.errno, "error"), repr(error)) from error
 
 
-def iterate_file(session: Session, read: Read) -> Iterator[bytes]:
+def iterate_file(session: Session, read: Read, mountpoint: Path) -> Iterator[bytes]:
     """Advances by the length that it has asked for, as a program does that ignores short reads."""
     block_bytes = session.rng.choice([4096, 100_000, 1 << 20, 3_000_000])
-    path = session.host_directory / "mount" / read.version / read.ranges[0].file
+    path = mountpoint / read.version / read.ranges[0].file
     with open(path, "rb", buffering=0) as file:
         for _, start, end in read.ranges:
             for offset in range(start, end, block_bytes):
@@ -91,17 +95,44 @@ def list_sizes(directory: Path, prefix: str = "") -> Iterator[tuple[str, int]]:
             yield prefix + entry.name, entry.stat().st_size
 
 
-def read_mount(session: Session) -> None:
+def read_mountpoint(
+    session: Session,
+    interface: str,
+    mountpoint: Path,
+    record: Callable[[Session, Read], contextlib.AbstractContextManager[None]],
+) -> None:
     if session.rng.random() < 0.15:
-        read = session.choose_whole_version("mount", "listing")
-        with record_call(session, read):
-            read.sha256 = hash_mapping(
-                dict(list_sizes(session.host_directory / "mount" / read.version))
-            )
+        read = session.choose_whole_version(interface, "listing")
+        with record(session, read):
+            read.sha256 = hash_mapping(dict(list_sizes(mountpoint / read.version)))
     else:
-        read = session.choose_bytes("mount", 20_000_000)
+        read = session.choose_bytes(interface, 20_000_000)
+        with record(session, read):
+            consume_blocks(read, iterate_file(session, read, mountpoint))
+
+
+def read_mount(session: Session) -> None:
+    read_mountpoint(session, "mount", session.host_directory / "mount", record_call)
+
+
+@contextlib.contextmanager
+def record_call_with_reports(session: Session, read: Read) -> Iterator[None]:
+    """The reports of the waiting mount count as activity. It has no other reader."""
+    with open(session.host_directory / "waiting-mount.log", "rb") as log:
+        log.seek(0, os.SEEK_END)
         with record_call(session, read):
-            consume_blocks(read, iterate_file(session, read))
+            try:
+                yield
+            finally:
+                for line in log:
+                    if report := REPORT_PATTERN.match(line):
+                        age_s = time.time() - datetime.fromisoformat(report[1].decode()).timestamp()
+                        read.activity_times_s.append(time.monotonic() - age_s)
+
+
+def read_waiting_mount(session: Session) -> None:
+    mountpoint = session.host_directory / "waiting-mount"
+    read_mountpoint(session, WAITING_MOUNT, mountpoint, record_call_with_reports)
 
 
 def read_mount_with_netcdf(session: Session) -> None:
@@ -182,5 +213,6 @@ GROUPS: dict[str, list[Callable[[Session], None]]] = {
         read_http,
         read_s3,
         read_s3,
+        read_waiting_mount,
     ]
 }

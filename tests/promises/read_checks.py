@@ -10,6 +10,8 @@ REPORT_LIMIT_S = 30
 # The mount and the gateway refuse a removed version after 10 s.
 REMOVAL_LIMIT_S = 10
 FILE_INTERFACES = ("mount", "gateway")
+# A mount without `--wait-for-holders`.
+WAITING_MOUNT = "mount, waiting"
 
 
 def list_versions(history: History, read: Read) -> list[Version]:
@@ -64,7 +66,7 @@ def check_outcome(history: History, read: Read) -> Iterator[Violation]:
         "removed": is_removed,
         "unavailable": is_lost,
         "retry": is_lost or is_cut_off,
-        "failed": is_lost or is_cut_off or is_removed,
+        "failed": is_removed or ((is_lost or is_cut_off) and read.interface != WAITING_MOUNT),
     }
     if not is_justified.get(read.outcome):
         promises = {

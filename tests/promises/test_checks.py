@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from catalog_checks import check_operations
 from history import History
-from read_checks import check_reads
+from read_checks import WAITING_MOUNT, check_reads
 from records import (
     Audit,
     Catalog,
@@ -96,6 +96,9 @@ def create_records(store: ContentStore) -> Records:
             reports=[(120, True, LOST_RANGES)],
         ),
         "failed read": create_read("gateway", 110, b"", end_s=132, outcome="failed"),
+        "waiting read": create_read(
+            WAITING_MOUNT, 105, b"cdefgh", end_s=152, activity_times_s=[126, 146]
+        ),
     }
 
 
@@ -139,6 +142,11 @@ DEFECTS = {
     "late report": ("bounded silence", change_record("stream", reports=[(131, True, LOST_RANGES)])),
     "silent stream": ("bounded silence", change_record("stream", activity_times_s=[121])),
     "late error": ("bounded silence", change_record("failed read", end_s=141)),
+    "silent mount": ("bounded silence", change_record("waiting read", activity_times_s=[146])),
+    "mount does not wait": (
+        "no false failure",
+        change_record("failed read", interface=WAITING_MOUNT),
+    ),
     "hang": ("bounded silence", change_record("read", outcome="hung")),
     "read after removal": ("removal", change_record("old read", start_s=52, end_s=53)),
     "get after removal": ("removal", change_record("old read", interface="get")),

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 pub const BLOCK_BYTES: u32 = 64 << 10;
 
 /// A file or directory of a version.
+#[derive(Clone)]
 pub struct Inode {
     pub version: Arc<Version>,
     pub entry: PathEntry,
@@ -24,6 +25,14 @@ impl Inode {
         let depth = self.entry.path.split_terminator('/').count() as u64;
         let version = u64::from(self.version.index()) + 1;
         INodeNo(version << 44 | depth << 32 | u64::from(self.entry.files.start))
+    }
+
+    /// Returns its path in the mount, which starts with the name of its version.
+    pub fn get_path(&self) -> String {
+        match self.entry.path.as_str() {
+            "" => self.version.name().to_string(),
+            path => format!("{}/{path}", self.version.name()),
+        }
     }
 
     /// Returns the last component of its path in the mount.
@@ -71,29 +80,48 @@ pub fn build_attributes(number: INodeNo, length: Option<u64>, time: SystemTime) 
     }
 }
 
-/// The inodes, with the number of lookups that the kernel has yet to forget.
 #[derive(Default)]
-pub struct InodeTable(Mutex<FxHashMap<INodeNo, (Arc<Inode>, u64)>>);
+struct State {
+    /// With the number of lookups that the kernel has yet to forget.
+    inodes: FxHashMap<INodeNo, (Arc<Inode>, u64)>,
+    /// By their paths in the mount. The kernel may look up a known one again without a leader.
+    directories: FxHashMap<String, Arc<Inode>>,
+}
+
+#[derive(Default)]
+pub struct InodeTable(Mutex<State>);
 
 impl InodeTable {
     pub fn get(&self, number: INodeNo) -> Option<Arc<Inode>> {
-        self.0.lock().get(&number).map(|(inode, _)| inode.clone())
+        (self.0.lock().inodes.get(&number)).map(|(inode, _)| inode.clone())
+    }
+
+    /// Returns the directory at `path` in the mount, if the kernel knows it.
+    pub fn find_directory(&self, path: &str) -> Option<Arc<Inode>> {
+        self.0.lock().directories.get(path).cloned()
     }
 
     pub fn record_lookup(&self, inode: Inode) {
-        let mut inodes = self.0.lock();
-        inodes
-            .entry(inode.get_number())
-            .or_insert_with(|| (Arc::new(inode), 0))
-            .1 += 1;
+        let state = &mut *self.0.lock();
+        let (_, lookup_count) = state.inodes.entry(inode.get_number()).or_insert_with(|| {
+            let inode = Arc::new(inode);
+            if inode.entry.length.is_none() {
+                state.directories.insert(inode.get_path(), inode.clone());
+            }
+            (inode, 0)
+        });
+        *lookup_count += 1;
     }
 
     pub fn forget_lookups(&self, number: INodeNo, forgotten_count: u64) {
-        let mut inodes = self.0.lock();
-        if let Some((_, lookup_count)) = inodes.get_mut(&number) {
+        let state = &mut *self.0.lock();
+        if let Some((inode, lookup_count)) = state.inodes.get_mut(&number) {
             *lookup_count = lookup_count.saturating_sub(forgotten_count);
             if *lookup_count == 0 {
-                inodes.remove(&number);
+                if inode.entry.length.is_none() {
+                    state.directories.remove(&inode.get_path());
+                }
+                state.inodes.remove(&number);
             }
         }
     }

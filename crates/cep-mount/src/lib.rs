@@ -1,47 +1,63 @@
 //! A read-only FUSE file system over a [`Namespace`]. See `journal/mount-and-gateway.md`.
 
+mod adapter;
 mod filesystem;
 mod inodes;
+mod invalidator;
+mod mountpoint;
+mod open_files;
 mod options;
+mod page_reads;
 mod reader_thread;
 mod signals;
 mod split_reads;
+mod substitutes;
+mod waits;
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use cep_vfs::{CHECK_INTERVAL, Namespace};
-use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
+use cep_vfs::Namespace;
+use fuser::{Config, MountOption, SessionACL};
+use futures_util::future::join_all;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
 
-use filesystem::{Adapter, Filesystem};
+use adapter::Adapter;
+use filesystem::Filesystem;
+pub use mountpoint::Mountpoint;
+use mountpoint::SUBTYPE;
 pub use options::MountOptions;
 
 /// The limit of the threads that receive requests, and copy cached bytes to their readers.
 const MAX_THREAD_COUNT: usize = 8;
+/// The interval of the reports and invalidations.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(500);
+/// The exit waits for this long without a read, since the kernel may be about to continue a call.
+const QUIET_PERIOD: Duration = Duration::from_millis(500);
+/// The same if a call is known to have more requests. A bad buffer can end one without them.
+const UNFINISHED_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A mounted file system. Dropping it unmounts it.
+/// A mounted file system. It never unmounts itself: the path may have another mount by then, and
+/// readers would take the empty directory for absent files. After the exit they get `ENOTCONN`.
 pub struct Mount {
     filesystem: Arc<Filesystem>,
-    notifier: Notifier,
-    unmounter: SessionUnmounter,
     session_result: oneshot::Receiver<io::Result<()>>,
 }
 
 impl Mount {
-    /// Mounts `namespace` at the directory `mountpoint`. Must be called within a tokio runtime.
+    /// Mounts `namespace` at `mountpoint`. Must be called within a tokio runtime.
     pub fn start(
         namespace: Namespace,
-        mountpoint: &Path,
+        mountpoint: Mountpoint,
         options: MountOptions,
     ) -> io::Result<Self> {
         let filesystem = Arc::new(Filesystem::new(namespace, options));
         let mut config = Config::default();
-        // Without `AutoUnmount`, a crash gives readers `ENOTCONN`, and not an empty directory.
         config.mount_options = vec![
             MountOption::FSName("cep".to_owned()),
-            MountOption::Subtype("cep".to_owned()),
+            MountOption::Subtype(SUBTYPE.to_owned()),
             MountOption::RO,
         ];
         if options.allows_other_users {
@@ -52,49 +68,77 @@ impl Mount {
                 .get()
                 .min(MAX_THREAD_COUNT),
         );
-        let mut session = Session::new(Adapter::new(filesystem.clone()), mountpoint, &config)?;
-        let (notifier, unmounter) = (session.notifier(), session.unmount_callable());
+        let session = mountpoint.create_session(Adapter::new(filesystem.clone()), &config)?;
+        filesystem.invalidator.set_notifier(session.notifier());
         let (sender, session_result) = oneshot::channel();
         std::thread::Builder::new().spawn(move || sender.send(session.run()))?;
         Ok(Self {
             filesystem,
-            notifier,
-            unmounter,
             session_result,
         })
     }
 
-    /// Returns when another process has unmounted the file system. Until then it drops the mapped
-    /// and cached pages of versions that may no longer be read.
-    pub async fn serve(mut self) -> io::Result<()> {
-        let invalidate_pages = async {
+    /// Returns when another process has unmounted the file system, or after `termination` when the
+    /// exit of this process would make no call return short.
+    pub async fn serve(self, termination: impl Future<Output = ()>) -> io::Result<()> {
+        let filesystem = &self.filesystem;
+        let report = async {
             loop {
-                tokio::time::sleep(CHECK_INTERVAL / 2).await;
-                self.filesystem.remove_abandoned_calls();
-                let (inodes, notifier) = (
-                    self.filesystem.list_invalid_open_files().await,
-                    self.notifier.clone(),
-                );
-                // The kernel waits for the reads in progress. It fails for an inode that it has forgotten.
-                let invalidate = move || {
-                    for inode in inodes {
-                        let _ = notifier.inval_inode(inode, 0, 0);
-                    }
-                };
-                let _ = tokio::task::spawn_blocking(invalidate).await;
+                sleep(MAINTENANCE_INTERVAL).await;
+                filesystem.waits.report_requests();
             }
         };
         tokio::select! {
-            result = &mut self.session_result => result.map_err(io::Error::other)?,
-            never = invalidate_pages => never,
+            result = self.session_result => result.map_err(io::Error::other)?,
+            () = async { termination.await; finish_calls(filesystem).await } => Ok(()),
+            never = report => never,
+            never = invalidate_files(filesystem) => never,
         }
     }
 }
 
-impl Drop for Mount {
-    fn drop(&mut self) {
-        if let Err(error) = self.unmounter.unmount() {
-            tracing::warn!("cannot unmount the file system: {error}");
+/// Keeps dropping the mapped and cached pages of versions that may no longer be read.
+async fn invalidate_files(filesystem: &Filesystem) -> io::Result<()> {
+    let mut refused_inodes = Vec::new();
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        // The calls that had started before these lost their attributes have ended by now.
+        for inode in refused_inodes.drain(..) {
+            filesystem.invalidator.drop_pages(inode, 0, 0);
         }
+        filesystem.substitutes.remove_expired_retries();
+        let files = filesystem.files.list_handles();
+        let checks = files.iter().map(|file| file.reader.file.version().check());
+        for (file, result) in files.iter().zip(join_all(checks).await) {
+            file.reader.remove_abandoned_calls();
+            if result.is_err() {
+                filesystem.invalidator.drop_attributes(file.inode);
+                refused_inodes.push(file.inode);
+            }
+            file.pages.set_refused(result.is_err());
+        }
+    }
+}
+
+/// Makes new calls fail, and returns when those in progress have ended.
+async fn finish_calls(filesystem: &Filesystem) {
+    filesystem.waits.start_exit();
+    for file in filesystem.files.list_handles() {
+        filesystem.invalidator.drop_attributes(file.inode);
+    }
+    let (mut read_count, mut read_at) = (filesystem.count_reads(), Instant::now());
+    loop {
+        let files = filesystem.files.list_handles();
+        let quiet_period = match files.iter().any(|file| file.reader.has_unfinished_call()) {
+            true => UNFINISHED_CALL_TIMEOUT,
+            false if files.is_empty() => Duration::ZERO,
+            false => QUIET_PERIOD,
+        };
+        if !filesystem.waits.is_empty() || filesystem.count_reads() != read_count {
+            (read_count, read_at) = (filesystem.count_reads(), Instant::now());
+        } else if read_at.elapsed() >= quiet_period {
+            return;
+        }
+        sleep(QUIET_PERIOD / 10).await;
     }
 }

@@ -1,7 +1,14 @@
-//! What `/proc` shows of the system call of a thread that waits for the mount.
+//! What `/proc` shows of a thread that waits for the mount.
+//!
+//! A thread is *hidden* if it shows nothing: the thread is outside the mount's PID namespace, `/proc`
+//! belongs to another one, or it has the option `hidepid`.
 
 use std::fs;
+use std::sync::LazyLock;
 use std::time::Duration;
+
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
 /// How often the state of a thread that has yet to sleep is read without a timer.
 const MAX_YIELD_COUNT: usize = 16;
@@ -11,6 +18,15 @@ const MAX_CALL_BYTES: u64 = 0x7fff_f000;
 /// A thread whose CPU time grows by this many clock ticks is not about to wait for its request.
 /// Rounding alone can add one to its user time, and one to its system time.
 const MIN_BUSY_TICK_COUNT: u64 = 3;
+/// The kernel's `PF_EXITING`.
+const EXITING_FLAG: u64 = 4;
+
+/// Whether `/proc` has the IDs of this process's namespace, as the kernel's requests do.
+static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ids = status.lines().find_map(|line| line.strip_prefix("NStgid:"));
+    !status.is_empty() && ids.is_none_or(|ids| ids.split_whitespace().count() == 1)
+});
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum SystemCall {
@@ -25,11 +41,11 @@ pub enum SystemCall {
 pub async fn get_system_call(thread_id: u32, inode: u64) -> Option<SystemCall> {
     let (mut yield_count, mut first_tick_count) = (0, None);
     loop {
-        let line = fs::read_to_string(format!("/proc/{thread_id}/syscall")).ok()?;
+        let line = read_thread_file(thread_id, "syscall")?;
         if line.trim_end() != "running" {
             return parse_system_call(&line, |descriptor| {
-                let info = fs::read_to_string(format!("/proc/{thread_id}/fdinfo/{descriptor}"));
-                parse_file_position(&info.ok()?, inode)
+                let info = read_thread_file(thread_id, &format!("fdinfo/{descriptor}"));
+                parse_file_position(&info?, inode)
             });
         }
         // The thread of a synchronous call sleeps as soon as it gets a core.
@@ -46,13 +62,27 @@ pub async fn get_system_call(thread_id: u32, inode: u64) -> Option<SystemCall> {
     }
 }
 
-/// `get_position` returns the position of a descriptor if that is one of the file. The kernel
-/// advances it only at the end of a call.
-fn parse_system_call(line: &str, get_position: impl Fn(u64) -> Option<u64>) -> Option<SystemCall> {
+/// Returns the number and the arguments in a line of `/proc/ID/syscall`.
+fn split_system_call(line: &str) -> Option<(libc::c_long, Vec<u64>)> {
     let mut fields = line.split(' ');
     let number = fields.next()?.parse().ok()?;
     let parse = |field: &str| u64::from_str_radix(field.strip_prefix("0x")?, 16).ok();
-    let arguments = Vec::from_iter(fields.map_while(parse));
+    Some((number, fields.map_while(parse).collect()))
+}
+
+/// Returns whether the sleeping thread `thread_id` is seen in a call that does not follow links.
+pub fn is_refusing_links(thread_id: u32) -> bool {
+    let call = read_thread_file(thread_id, "syscall").and_then(|line| split_system_call(&line));
+    call.is_some_and(|(number, arguments)| match (number, &arguments[..]) {
+        (libc::SYS_openat, [_, _, flags, ..]) => flags & libc::O_NOFOLLOW as u64 != 0,
+        _ => number == libc::SYS_openat2,
+    })
+}
+
+/// `get_position` returns the position of a descriptor if that is one of the file. The kernel
+/// advances it only at the end of a call.
+fn parse_system_call(line: &str, get_position: impl Fn(u64) -> Option<u64>) -> Option<SystemCall> {
+    let (number, arguments) = split_system_call(line)?;
     let [descriptor, _, length, offset, ..] = arguments[..] else {
         return Some(SystemCall::Other);
     };
@@ -83,27 +113,70 @@ fn parse_file_position(info: &str, inode: u64) -> Option<u64> {
     parse_field("pos:").filter(|_| is_same_file)
 }
 
+/// Returns the fields `numbers` of `/proc/ID/stat`, as proc(5) counts them.
+fn read_statistics<const N: usize>(thread_id: u32, numbers: [usize; N]) -> Option<[u64; N]> {
+    let text = read_thread_file(thread_id, "stat")?;
+    // The second field is a name in parentheses, which may have any byte.
+    let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
+    let values = (numbers.iter()).map(|number| fields.get(number - 3)?.parse().ok());
+    values.collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
 /// Returns the user and system time of the thread `thread_id`.
 fn count_cpu_ticks(thread_id: u32) -> Option<u64> {
-    let text = fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/stat")).ok()?;
-    // They are the fields 14 and 15. The second field is a name in parentheses, which may have any byte.
-    let fields = text.rsplit_once(')')?.1.split_whitespace();
-    (fields
-        .skip(11)
-        .take(2)
-        .map(|field| field.parse::<u64>().ok()))
-    .sum()
+    Some(read_statistics(thread_id, [14, 15])?.iter().sum())
 }
 
 /// Returns how many read calls the thread `thread_id` has completed.
 pub fn count_read_calls(thread_id: u32) -> Option<u64> {
-    let text = fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/io")).ok()?;
+    let text = read_thread_file(thread_id, "io")?;
     let count = text.lines().find_map(|line| line.strip_prefix("syscr: "));
     count?.parse().ok()
 }
 
-pub fn is_thread_alive(thread_id: u32) -> bool {
-    fs::exists(format!("/proc/{thread_id}")).unwrap_or(true)
+fn build_path(thread_id: u32, name: &str) -> Option<String> {
+    (thread_id != 0 && *IS_PROC_USABLE)
+        .then(|| format!("/proc/{thread_id}/task/{thread_id}/{name}"))
+}
+
+/// Returns the file `name` of the thread `thread_id` in `/proc`.
+pub fn read_thread_file(thread_id: u32, name: &str) -> Option<String> {
+    let content = fs::read(build_path(thread_id, name)?).ok()?;
+    Some(String::from_utf8_lossy(&content).into_owned())
+}
+
+pub fn is_thread_hidden(thread_id: u32) -> bool {
+    build_path(thread_id, "status").is_none_or(|path| fs::metadata(path).is_err())
+}
+
+pub fn convert_to_pid(thread_id: u32) -> Option<Pid> {
+    Pid::from_raw(thread_id.try_into().ok()?)
+}
+
+/// Returns whether the thread `thread_id` is known to be gone, or to be exiting. An exit waits for
+/// the asynchronous reads of its process.
+pub fn has_thread_exited(thread_id: u32) -> bool {
+    match read_statistics(thread_id, [9]) {
+        Some([flags]) => flags & EXITING_FLAG != 0,
+        None => {
+            convert_to_pid(thread_id).is_some_and(|id| test_kill_process(id) == Err(Errno::SRCH))
+        }
+    }
+}
+
+/// Names the process of the thread `thread_id` for a message.
+pub fn describe_thread(thread_id: u32) -> String {
+    let status = read_thread_file(thread_id, "status").unwrap_or_default();
+    let find_field = |name| {
+        status
+            .lines()
+            .find_map(|line| Some(line.strip_prefix(name)?.trim()))
+    };
+    match (find_field("Tgid:"), find_field("Name:")) {
+        (Some(id), Some(name)) => format!("process {id} ({name:?})"),
+        _ if thread_id == 0 => "a process outside this PID namespace".to_owned(),
+        _ => format!("thread {thread_id}"),
+    }
 }
 
 #[cfg(test)]

@@ -144,11 +144,20 @@ pub fn run_scheduler(scheduler: impl Future<Output = Result<()>>) -> Result<()> 
     if let Err(error) = raise_priority() {
         tracing::debug!("cannot set the nice value to {SCHEDULER_NICE_VALUE}: {error}");
     }
-    run_server(Builder::new_multi_thread(), count_cores(), scheduler)
+    run_server(
+        Builder::new_multi_thread(),
+        count_cores(),
+        exit_on_termination(scheduler),
+    )
 }
 
 /// Runs `node` as a server with at most [`MAX_NODE_THREAD_COUNT`] worker threads.
 pub fn run_node(node: impl Future<Output = Result<()>>) -> Result<()> {
+    run_node_with_own_signals(exit_on_termination(node))
+}
+
+/// Like [`run_node`], for a server that decides itself when a signal ends it.
+pub fn run_node_with_own_signals(node: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = Builder::new_multi_thread();
     builder.max_blocking_threads(MAX_NODE_BLOCKING_THREAD_COUNT);
     // A read from the page cache may use a worker thread only if another one remains.
@@ -160,7 +169,7 @@ pub fn run_agent(agent: impl Future<Output = Result<()>>) -> Result<()> {
     run_server(
         Builder::new_multi_thread(),
         count_cores().min(MAX_AGENT_THREAD_COUNT),
-        agent,
+        exit_on_termination(agent),
     )
 }
 
@@ -169,6 +178,17 @@ fn count_cores() -> usize {
 }
 
 /// Runs `server` until it fails or the process is asked to terminate.
+async fn exit_on_termination(server: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut termination = Termination::listen()?;
+    tokio::select! {
+        result = server => result,
+        signal = termination.wait() => {
+            tracing::info!("exiting on {}", get_signal_name(signal));
+            Ok(())
+        }
+    }
+}
+
 fn run_server(
     mut builder: Builder,
     default_worker_count: usize,
@@ -187,15 +207,8 @@ fn run_server(
     };
     let runtime = cep_transport::build_parallel_runtime(&mut builder, worker_count);
     run_to_completion(runtime, async {
-        let mut termination = Termination::listen()?;
         schedule_collapse(&Handle::current());
-        tokio::select! {
-            result = server => result,
-            signal = termination.wait() => {
-                tracing::info!("exiting on {}", get_signal_name(signal));
-                Ok(())
-            }
-        }
+        server.await
     })
 }
 

@@ -1,7 +1,7 @@
 """A mount with `--page-cache` treats the concurrent requests of an `O_DIRECT` read as consecutive ones.
 
 Trigger: the only holder of the second part of a file is killed. A `read` and a `readv` with `O_DIRECT` start in the first part,
-which the mount has cached, and end in the second. CONTROL=1 kills nothing.
+which the mount has cached, and end in the second. The calls wait until the version is removed. CONTROL=1 kills nothing.
 Expected: each call fails with EIO.
 Failure: a reader gets SIGBUS, or fewer bytes.
 """
@@ -10,6 +10,7 @@ import errno
 import signal
 import subprocess
 import sys
+import time
 
 from harness.file_tree import MIB, create_content, publish_halves, start_mount
 from harness.local_cluster import start_cluster
@@ -35,6 +36,10 @@ def find_violations():
         subprocess.run([*command, "read", str(8 * MIB)], check=True, stdout=subprocess.DEVNULL)
         methods = ["read", "readv"] * 8
         readers = [subprocess.Popen([*command, method, str(FILE_BYTES)], stdout=subprocess.PIPE, text=True) for method in methods]
+        if not IS_CONTROL:
+            time.sleep(30)
+            assert all(reader.poll() is None for reader in readers), "a reader has not waited"
+            cluster.run_command("rm", "a@1")
         for method, reader in zip(methods, readers, strict=True):
             output = reader.communicate(timeout=90)[0].strip()
             if (reader.returncode, output) != ((0, str(FILE_BYTES)) if IS_CONTROL else (errno.EIO, "")):

@@ -19,7 +19,7 @@ CONTENT = create_content(4 * MIB)
 
 
 def find_violations():
-    with start_cluster(node_count=2) as cluster, start_mount(cluster) as mountpoint:
+    with start_cluster(node_count=2) as cluster, start_mount(cluster, "--wait-for-holders=0") as mountpoint:
         publish_halves(cluster, "a@1", "a", CONTENT, 2 * MIB)
         with open(mountpoint / "a@1/a", "rb", buffering=0) as file:
             if not IS_CONTROL:

@@ -67,7 +67,7 @@ CALLS = [
 
 
 def find_violations():
-    with start_cluster(node_count=2) as cluster, start_mount(cluster) as mountpoint:
+    with start_cluster(node_count=2) as cluster, start_mount(cluster, "--wait-for-holders=0") as mountpoint:
         publish_halves(cluster, "a@1", "a", create_content(4 * MIB), 2 * MIB)
         if not IS_CONTROL:
             cluster.send_signal("node-1", signal.SIGKILL)

@@ -1,4 +1,4 @@
-"""A lost holder gives an error within 30 s through the mount and the gateway, and never absence or data.
+"""A lost holder gives an error within 30 s through the gateway and a mount with `--wait-for-holders=0`, and never absence or data.
 
 Trigger: the only holder of the second part of some files is killed. With LEADER=0, the scheduler is killed too.
 Expected: reads of the first part succeed, also right before the boundary. Reads that need the second part fail with EIO, 503
@@ -6,7 +6,7 @@ or an aborted response. None is short, so the NetCDF library cannot fill one wit
 text of a 503 for values. A waiting reader ends on SIGTERM.
 After the holder has returned, the same open file is readable.
 Failure: any other result, or a later one.
-CONTROL=1 kills nothing. PAGE_CACHE=1 mounts with --page-cache, which fails.
+CONTROL=1 kills nothing.
 """
 
 import errno
@@ -25,7 +25,7 @@ from harness.local_cluster import start_cluster
 from harness.script import IS_CONTROL, run_reproduction
 
 HAS_LEADER = os.environ.get("LEADER") != "0"
-OPTIONS = ["--page-cache"] if os.environ.get("PAGE_CACHE") == "1" else []
+OPTIONS = ["--wait-for-holders=0"]
 BOUNDARY = 40 * MIB + 12_345
 CONTENT = create_content(80 * MIB)
 # Within a block of the NetCDF library. It reads the first 4 MiB at once when it opens a file, and ignores an error there.

@@ -121,6 +121,9 @@ pub struct FileRead {
     pub range: std::ops::Range<u64>,
     pub start_s: f64,
     pub outcome: FileReadOutcome,
+    /// For a mount without `--wait-for-holders`: when it has reported that this read waits.
+    #[serde(default)]
+    pub report_times_s: Option<Vec<f64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,6 +132,8 @@ pub enum FileReadOutcome {
     Correct,
     /// `EIO` or status 503.
     Failed,
+    /// The read was still waiting when its mount was terminated.
+    Abandoned,
     /// Any other bytes or error.
     Wrong(String),
 }

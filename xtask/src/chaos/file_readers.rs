@@ -7,6 +7,9 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -26,14 +29,20 @@ use crate::blackbox::service::{Process, open_log, wait_until};
 /// A process is replaced after this many bytes, since its cache would come to hold everything.
 const BYTES_PER_PROCESS: u64 = DATASET_BYTES / 2;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A mount without `--wait-for-holders` is terminated after this long, since a loss may be permanent.
+const WAITING_MOUNT_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Reads a range of a file. `None` is the documented error for a loss.
 type Reader<'a> = Box<dyn FnMut(&Range<u64>) -> io::Result<Option<Vec<u8>>> + 'a>;
 
 /// How the files are served.
 enum Interface {
-    Mount(PathBuf),
-    Gateway { address: String, secret: String },
+    /// Without `--wait-for-holders`, it has the times of the mount's reports.
+    Mount(PathBuf, Option<Receiver<f64>>),
+    Gateway {
+        address: String,
+        secret: String,
+    },
 }
 
 /// Runs one mount or gateway after another until the run ends.
@@ -47,9 +56,17 @@ pub fn run_reads(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
     let mountpoint = cluster.directory.join(&name);
     fs::create_dir(&mountpoint)?;
     let mut uses_mount = rng.random_bool(0.5);
+    let mut is_waiting = false;
     while !cluster.has_ended() {
         uses_mount = can_mount && !uses_mount;
-        run_server(cluster, &host, uses_mount.then_some(&mountpoint), rng)?;
+        run_server(
+            cluster,
+            &host,
+            uses_mount.then_some(&mountpoint),
+            uses_mount && is_waiting,
+            rng,
+        )?;
+        is_waiting ^= uses_mount;
     }
     Ok(())
 }
@@ -58,6 +75,7 @@ fn run_server(
     cluster: &Cluster,
     host: &Host,
     mountpoint: Option<&Path>,
+    is_waiting: bool,
     rng: &mut StdRng,
 ) -> anyhow::Result<()> {
     let subcommand = if mountpoint.is_some() {
@@ -66,9 +84,23 @@ fn run_server(
         "gateway"
     };
     let mut command = cluster.cli.build_command("reader", &[subcommand]);
-    let log = open_log(&cluster.log_directory.join("file-reader.log"))?;
-    command.args(mountpoint).stdout(Stdio::piped()).stderr(log);
+    let mut log = open_log(&cluster.log_directory.join("file-reader.log"))?;
+    command
+        .args(mountpoint)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
+    command.args((mountpoint.is_some() && !is_waiting).then_some("--wait-for-holders=0"));
     let mut process = Process::spawn(host, &mut command)?;
+    let (stderr, (sender, report_times)) =
+        (process.0.stderr.take().context("no pipe")?, mpsc::channel());
+    thread::spawn(move || {
+        for line in BufReader::new(stderr).lines().map_while(Result::ok) {
+            if line.contains(" has waited ") {
+                let _ = sender.send(get_time());
+            }
+            let _ = writeln!(log, "{line}");
+        }
+    });
     let mut line = String::new();
     BufReader::new(process.0.stdout.take().context("no pipe")?).read_line(&mut line)?;
     let mut expected_status = 4;
@@ -81,17 +113,34 @@ fn run_server(
                 .replace("http://", "")
         };
         let interface = match mountpoint {
-            Some(mountpoint) => Interface::Mount(mountpoint.to_owned()),
+            Some(mountpoint) => {
+                Interface::Mount(mountpoint.to_owned(), is_waiting.then_some(report_times))
+            }
             None => Interface::Gateway {
                 address: get_field("s3_endpoint"),
                 secret: get_field("secret_access_key"),
             },
         };
-        let mut byte_count = 0;
-        while byte_count < BYTES_PER_PROCESS && !cluster.has_ended() {
-            byte_count += read_pattern(cluster, host, &interface, rng);
-            cluster.sleep_randomly(rng, 0.0..0.5);
-        }
+        let is_terminated = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            let reads = scope.spawn(move || {
+                let mut byte_count = 0;
+                while byte_count < BYTES_PER_PROCESS
+                    && !cluster.has_ended()
+                    && !is_terminated.load(Ordering::SeqCst)
+                {
+                    byte_count += read_pattern(cluster, host, &interface, is_terminated, rng);
+                    cluster.sleep_randomly(rng, 0.0..0.5);
+                }
+            });
+            if is_waiting {
+                wait_until(WAITING_MOUNT_TIMEOUT, || {
+                    reads.is_finished() || cluster.has_ended()
+                });
+                is_terminated.store(true, Ordering::SeqCst);
+                process.send_signal(Signal::SIGTERM);
+            }
+        });
         match mountpoint {
             Some(mountpoint) => umount2(mountpoint, MntFlags::MNT_DETACH)?,
             None => process.send_signal(Signal::SIGTERM),
@@ -108,11 +157,17 @@ fn run_server(
 }
 
 /// Reads one file in a random pattern until a read fails. Returns the requested bytes.
-fn read_pattern(cluster: &Cluster, host: &Host, interface: &Interface, rng: &mut StdRng) -> u64 {
+fn read_pattern(
+    cluster: &Cluster,
+    host: &Host,
+    interface: &Interface,
+    is_terminated: &AtomicBool,
+    rng: &mut StdRng,
+) -> u64 {
     let version = &cluster.versions[rng.random_range(0..2)];
     let path = format!("{}/{SINGLE_FILE_NAME}", version.name);
     let mut read = match interface {
-        Interface::Mount(mountpoint) => open_in_mount(mountpoint.join(path)),
+        Interface::Mount(mountpoint, _) => open_in_mount(mountpoint.join(path)),
         Interface::Gateway { address, secret } => {
             open_in_gateway(host, address, format!("/{secret}/{path}"))
         }
@@ -133,6 +188,7 @@ fn read_pattern(cluster: &Cluster, host: &Host, interface: &Interface, rng: &mut
             }
             Ok(Some(bytes)) => FileReadOutcome::Wrong(format!("{} other bytes", bytes.len())),
             Ok(None) => FileReadOutcome::Failed,
+            Err(_) if is_terminated.load(Ordering::SeqCst) => FileReadOutcome::Abandoned,
             Err(error) => FileReadOutcome::Wrong(error.to_string()),
         };
         let is_correct = outcome == FileReadOutcome::Correct;
@@ -142,6 +198,15 @@ fn read_pattern(cluster: &Cluster, host: &Host, interface: &Interface, rng: &mut
             range,
             start_s,
             outcome,
+            report_times_s: match interface {
+                Interface::Mount(_, Some(times)) => Some(
+                    times
+                        .try_iter()
+                        .filter(|time_s| *time_s >= start_s)
+                        .collect(),
+                ),
+                _ => None,
+            },
         }));
         byte_count += length;
         if !is_correct {

@@ -1,4 +1,5 @@
 //! A read through the mount or the gateway is correct, or fails in time and for a recorded reason.
+//! A mount without `--wait-for-holders` never fails one, and keeps reporting it instead.
 
 use super::Verdict;
 use super::facts::{RECOVERY_LIMIT_S, REPORT_LIMIT_S};
@@ -34,13 +35,21 @@ fn check_read(history: &History, read: &FileRead, end_s: f64, verdict: &mut Verd
         "the read of {:?} of {} on {} at {:.1}",
         read.range, read.version, read.host, read.start_s
     );
-    let limit = read.start_s..read.start_s + REPORT_LIMIT_S;
-    if end_s > limit.end && !sources.list_lost_throughout(ranges, &limit).is_empty() {
-        let description = format!("no error within {REPORT_LIMIT_S} s of a loss");
+    let report_times_s = read.report_times_s.as_deref().unwrap_or_default();
+    verdict.add_count("file_read_reports", report_times_s.len() as u64);
+    let times_s = [&[read.start_s], report_times_s, &[end_s]].concat();
+    if times_s.windows(2).any(|pair| {
+        let limit = pair[0]..pair[0] + REPORT_LIMIT_S;
+        pair[1] > limit.end && !sources.list_lost_throughout(ranges, &limit).is_empty()
+    }) {
+        let description = format!("no error or report within {REPORT_LIMIT_S} s of a loss");
         verdict.add_violation(Promise::BoundedSilence, &subject, description);
     }
     match &read.outcome {
-        FileReadOutcome::Correct => {}
+        FileReadOutcome::Correct | FileReadOutcome::Abandoned => {}
+        FileReadOutcome::Failed if read.report_times_s.is_some() => {
+            verdict.add_violation(Promise::NoFalseReport, subject, "it has not waited")
+        }
         FileReadOutcome::Wrong(description) => {
             verdict.add_violation(Promise::Integrity, subject, description)
         }

@@ -133,7 +133,9 @@ impl Cli {
                 return run_transfer_client(|runtime| get::run(arguments, config, runtime));
             }
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
-            Command::Mount(arguments) => run_node(mount::run(arguments, config)),
+            Command::Mount(arguments) => {
+                process::run_node_with_own_signals(mount::run(arguments, config))
+            }
             Command::Gateway(arguments) => run_node(gateway::run(arguments, config)),
             Command::Verify(arguments) => verify::run(&arguments),
             Command::Publish(arguments) => return run_client(publish::run(arguments, config)),
