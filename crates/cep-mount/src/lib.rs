@@ -88,12 +88,14 @@ impl Mount {
                 filesystem.waits.report_requests();
             }
         };
-        tokio::select! {
+        let result = tokio::select! {
             result = self.session_result => result.map_err(io::Error::other)?,
             () = async { termination.await; finish_calls(filesystem).await } => Ok(()),
             never = report => never,
             never = invalidate_files(filesystem) => never,
-        }
+        };
+        filesystem.files.clear();
+        result
     }
 }
 

@@ -79,6 +79,11 @@ impl OpenFiles {
         self.0.lock().remove(&handle);
     }
 
+    /// Closes all files, which ends their read-aheads.
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     pub fn list_handles(&self) -> Vec<Arc<OpenHandle>> {
         Vec::from_iter(self.0.lock().values().cloned())
     }

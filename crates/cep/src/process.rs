@@ -4,12 +4,14 @@ use std::fmt::Display;
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use cep_transport::executor::Executor;
 use rustix::process::{Pid, Signal};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{self, SignalKind};
+use tokio::time::timeout;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
@@ -34,6 +36,8 @@ const MAX_AGENT_THREAD_COUNT: usize = 16;
 const MAX_NODE_BLOCKING_THREAD_COUNT: usize = 8192;
 /// A leader works for thousands of peers, and cannot do so with the CPU share of one of them.
 const SCHEDULER_NICE_VALUE: i32 = -15;
+/// A delivered request of a mount or gateway relays for 2 s, and then sends its outcome.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Logs to stderr at `default_level`, unless `CEP_LOG` says otherwise.
 pub fn initialize_logging(default_level: LevelFilter) {
@@ -156,8 +160,17 @@ pub fn run_node(node: impl Future<Output = Result<()>>) -> Result<()> {
     run_node_with_own_signals(exit_on_termination(node))
 }
 
-/// Like [`run_node`], for a server that decides itself when a signal ends it.
-pub fn run_node_with_own_signals(node: impl Future<Output = Result<()>>) -> Result<()> {
+/// Runs a mount or gateway like a node, but leaves the signals to `server`. Its last requests then get
+/// time to send their outcomes.
+pub fn run_file_server(server: impl Future<Output = Result<()>>) -> Result<()> {
+    run_node_with_own_signals(async {
+        let result = server.await;
+        let _ = timeout(OUTCOME_TIMEOUT, cep_peer::internal::wait_for_transfers()).await;
+        result
+    })
+}
+
+fn run_node_with_own_signals(node: impl Future<Output = Result<()>>) -> Result<()> {
     let mut builder = Builder::new_multi_thread();
     builder.max_blocking_threads(MAX_NODE_BLOCKING_THREAD_COUNT);
     // A read from the page cache may use a worker thread only if another one remains.
@@ -178,7 +191,7 @@ fn count_cores() -> usize {
 }
 
 /// Runs `server` until it fails or the process is asked to terminate.
-async fn exit_on_termination(server: impl Future<Output = Result<()>>) -> Result<()> {
+pub async fn exit_on_termination(server: impl Future<Output = Result<()>>) -> Result<()> {
     let mut termination = Termination::listen()?;
     tokio::select! {
         result = server => result,

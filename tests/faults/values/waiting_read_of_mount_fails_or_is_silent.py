@@ -2,7 +2,7 @@
 
 Trigger: the only holder of the second part of a file is down for 50 s. Each kind of call reads the whole file under a timer with a
 handler, and gets a SIGTERM that it handles. The mounts are an ordinary one, one with `--page-cache`, one that may not trace its
-readers, and one that cannot see them. More readers get fatal signals. 300 threads wait for other files.
+readers, and one that cannot see them. Earlier readers get fatal signals. 300 threads wait for other files.
 Expected: each call returns all bytes after the outage, and is reported every 30 s until then. A fatal signal ends its reader.
 A healthy file stays readable, and `cep status` shows the loss.
 CONTROL=1 kills no holder.
@@ -94,12 +94,13 @@ def find_violations():
             for name, (options, prefix) in MOUNTS.items()
         }
         with stop_server(cluster, "node-1") as outage:
-            yield from find_unkillable_readers(stack, mounts, signal.SIGKILL)
+            for number in (signal.SIGKILL, signal.SIGHUP):
+                yield from find_unkillable_readers(stack, mounts, number)
             readers = {(name, method): start_reader(stack, mounts[name], method) for name in mounts for method in METHODS}
             outage.start_s = time.monotonic()
             command = [sys.executable, "-c", THREADED_READER, mounts["ordinary"].path / small_version]
             threaded_reader = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
-            yield from find_unkillable_readers(stack, mounts, signal.SIGHUP)
+            time.sleep(2)
             for reader in readers.values():
                 reader.terminate()
             time.sleep(max(0, outage.start_s + 25 - time.monotonic()))

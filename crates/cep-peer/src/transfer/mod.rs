@@ -16,7 +16,7 @@ mod summary;
 mod unavailable;
 mod waiting;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,7 +27,7 @@ use cep_transport::Config;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::pool::Pool;
 pub use attachment::{Attachment, AttachmentEvent};
@@ -47,6 +47,14 @@ pub use unavailable::{UnavailableRange, UnavailableRanges};
 
 /// How long a shutdown waits for a blocked disk to release the output's lock.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+static TRANSFER_TASKS: LazyLock<TaskTracker> = LazyLock::new(TaskTracker::new);
+
+/// Returns when this process has no transfer left. One that an exit aborts stays active on the leader.
+pub async fn wait_for_transfers() {
+    TRANSFER_TASKS.close();
+    TRANSFER_TASKS.wait().await;
+}
 
 /// A running request. After [`TransferEvent::Finished`] it relays until it is shut down or dropped.
 pub struct Transfer {
@@ -162,7 +170,7 @@ impl Transfer {
         let store = StoreCell::default();
         let (stream_sender, stream_receiver) = watch::channel(None);
         let is_stream = matches!(request.destination, Destination::Stream(_));
-        let task = tokio::spawn(driver::run_transfer(
+        let task = TRANSFER_TASKS.spawn(driver::run_transfer(
             client,
             request,
             prior_wait,

@@ -337,7 +337,7 @@ impl SharedFile {
             if let (Err(error), false) = (&result, is_read_ahead) {
                 file.version.classify_error(error.clone()).await;
             }
-            file.end_fetch(id, result);
+            file.end_fetch(id, attempt, result);
         })));
         state.fetches.push(Fetch {
             id,
@@ -372,7 +372,7 @@ impl SharedFile {
         self.changed.notify_waiters();
     }
 
-    fn end_fetch(&self, id: u64, result: Result<(), ClientError>) {
+    fn end_fetch(&self, id: u64, attempt: Option<Attempt>, result: Result<(), ClientError>) {
         let mut state = self.state.lock();
         let Some(index) = state.fetches.iter().position(|fetch| fetch.id == id) else {
             return;
@@ -389,7 +389,10 @@ impl SharedFile {
                 state.read_ahead_failed_at = Some(Instant::now());
             }
             Err(error) => {
-                tracing::warn!("cannot read {path:?} of {name}: {error}");
+                // A caller that retries has its own reports.
+                if attempt == Some(Attempt::First) {
+                    tracing::warn!("cannot read {path:?} of {name}: {error}");
+                }
                 let reported = error
                     .get_reported_ranges()
                     .into_iter()
