@@ -41,5 +41,7 @@ pub mod internal {
     pub use crate::pool::{FetchCounts, FetchRefusal, Pool, Replicas, Response, TrafficClass};
     pub use crate::pull::Receiver;
     pub use crate::source::select_read_ahead;
-    pub use crate::transfer::{Attachment, AttachmentEvent, Holders, Stages, enable_write_monitor, wait_for_transfers};
+    pub use crate::transfer::{
+        Attachment, AttachmentEvent, Holders, Stages, enable_write_monitor, wait_for_transfers,
+    };
 }

@@ -133,10 +133,10 @@ impl Cli {
                 return run_transfer_client(|runtime| get::run(arguments, config, runtime));
             }
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
-            Command::Mount(arguments) => {
-                process::run_file_server(mount::run(arguments, config))
-            }
-            Command::Gateway(arguments) => process::run_file_server(process::exit_on_termination(gateway::run(arguments, config))),
+            Command::Mount(arguments) => process::run_file_server(mount::run(arguments, config)),
+            Command::Gateway(arguments) => process::run_file_server(process::exit_on_termination(
+                gateway::run(arguments, config),
+            )),
             Command::Verify(arguments) => verify::run(&arguments),
             Command::Publish(arguments) => return run_client(publish::run(arguments, config)),
             Command::Seal(arguments) => run_client(seal::run(arguments, config)),
