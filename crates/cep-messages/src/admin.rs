@@ -210,12 +210,16 @@ pub struct Overview {
     pub ended_requests: Vec<RequestStatus>,
     /// The number of requests that match the search, if there is one.
     pub match_count: Option<u64>,
+    /// The number of other requests whose host, job or error this replica lacks, so that they may match too.
+    pub unsearched_count: u64,
     /// The jobs with the most active requests, and then with the most requests. A search restricts them too.
     pub jobs: Vec<JobStatus>,
     /// The number of further jobs.
     pub omitted_job_count: u64,
     /// Only the leader has them.
     pub copy_runs: Vec<CopyRunStatus>,
+    /// What the running tasks of all live nodes have checked or copied so far. Only the leader has it.
+    pub processed_bytes: u64,
     pub total_progress: Option<TotalProgress>,
     /// The number of attached workers, including those that only relay.
     pub worker_session_count: Option<u64>,
@@ -300,7 +304,7 @@ pub struct JobProgress {
     pub download_bytes_per_s: u64,
 }
 
-/// A running `cep replicate`, `cep drain` or `cep scrub`, by its own account.
+/// A recent `cep replicate`, `cep drain` or `cep scrub`, by its own account.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyRunStatus {
     /// The subcommand and its arguments.
@@ -310,6 +314,25 @@ pub struct CopyRunStatus {
     pub verified_bytes: u64,
     /// The size of the pinned copies that it has added.
     pub copied_bytes: u64,
+    pub state: CopyRunState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyRunState {
+    Running,
+    Complete,
+    Failed,
+}
+
+impl CopyRunState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Complete => "complete",
+            Self::Failed => "failed",
+        }
+    }
 }
 
 /// The sum over the active requests whose workers are attached.
@@ -378,13 +401,14 @@ pub struct VersionStatus {
     pub id: VersionId,
     /// `NAME@VERSION`.
     pub name: String,
-    /// The bytes that it has published itself, and that any version uses. `map` and `lost_ranges` cover only those.
+    /// The bytes that it has published itself, and that any version uses.
     pub byte_count: u64,
-    /// Its further bytes, which its ancestors have published. `availability` and `below_target_bytes` include them.
+    /// Its further bytes, which its ancestors have published. `availability`, `map`, `lost_ranges` and `below_target_bytes` include them.
     pub inherited_bytes: u64,
     pub active_request_count: u64,
     pub availability: Option<Availability>,
-    /// Consecutive slices of about equal size, in file order. Only the leader has maps.
+    /// One slice for each number of copies among the inherited bytes, and then slices of about equal size, in
+    /// file order. Only the leader has maps.
     pub map: Vec<MapSlice>,
     /// The first runs of bytes that no live holder serves.
     pub lost_ranges: Vec<FileRange>,

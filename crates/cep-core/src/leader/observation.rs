@@ -87,6 +87,13 @@ impl Leader {
         observation
     }
 
+    /// Returns the largest number of requests that wait for one of `cells` of the planner's `version`.
+    pub fn count_waiting_requests(&self, version: VersionId, cells: std::ops::Range<u64>) -> u32 {
+        self.planner
+            .get_cell_demand(version, cells)
+            .waiting_request_count
+    }
+
     /// Sums the progress of `requests`, each of which is given with its requested bytes.
     pub fn sum_job_progress(&self, now: Duration, requests: &[(RequestId, u64)]) -> JobProgress {
         let mut held_bytes = 0u64;

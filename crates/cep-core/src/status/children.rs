@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use cep_layout::{LayerIndex, VersionId};
-use cep_messages::admin::Availability;
+use cep_messages::admin::{Availability, MAX_OVERVIEW_LOST_RANGES, MAX_VERSION_MAPS};
 use cep_messages::repair::MAX_COPY_COUNT;
+use cep_messages::replication::FileRange;
+use itertools::Itertools;
 
 use super::copy_summary::{CopySummary, CopyTotals};
 use crate::catalog::{Catalog, SharedChain};
@@ -14,7 +16,15 @@ use crate::catalog::{Catalog, SharedChain};
 const VALUE_COUNT: usize = 5 + MAX_COPY_COUNT as usize;
 
 /// The totals of each child of one chain, by its catalog ID.
-pub(super) type SharedChildTotals = Arc<OnceLock<BTreeMap<VersionId, CopyTotals>>>;
+pub(super) type SharedChildTotals = Arc<OnceLock<BTreeMap<VersionId, ChildSummary>>>;
+
+/// The copies of all bytes of a child.
+pub(super) struct ChildSummary {
+    pub totals: CopyTotals,
+    /// The first lost ranges of its inherited bytes. Only the latest [`MAX_VERSION_MAPS`] children with a
+    /// loss have them, since each takes time in proportion to its files.
+    pub inherited_losses: Vec<FileRange>,
+}
 
 /// A chain, and its sealed versions other than the root.
 #[derive(Clone)]
@@ -54,7 +64,7 @@ impl ChainCount {
     }
 
     /// Returns the totals, unless the summary of a layer is missing.
-    pub fn sum_children(&self) -> Option<BTreeMap<VersionId, CopyTotals>> {
+    pub fn sum_children(&self) -> Option<BTreeMap<VersionId, ChildSummary>> {
         let ChainChildren { chain, children } = &self.versions;
         let mut layers = BTreeMap::new();
         for (&index, summary) in &self.layers {
@@ -76,8 +86,44 @@ impl ChainCount {
                 scarce_bytes: copies.count_scarce_bytes(),
             })
         });
-        let ids = children.iter().map(|&index| chain.get_layer_id(index));
-        Some(ids.zip(sums.into_iter().map(decode_totals)).collect())
+        let list_inherited_losses = |child| {
+            let used = chain.tables.find_used_segments(std::iter::once(child));
+            let summaries = layers
+                .range(..child)
+                .filter_map(|(&layer, it)| Some((layer, it.get()?)));
+            let damaged = summaries.filter(|(_, summary)| !summary.lost_ranges.is_empty());
+            let ranges = damaged.flat_map(|(layer, summary)| {
+                let manifest = chain.tables.get_manifest(layer);
+                let runs = summary
+                    .runs
+                    .iter()
+                    .cartesian_product(used[layer].iter().collect_vec());
+                runs.flat_map(|(runs, ids)| {
+                    runs.select_segments(manifest, ids.start as u32..ids.end as u32)
+                        .list_lost_ranges()
+                })
+            });
+            ranges.take(MAX_OVERVIEW_LOST_RANGES).collect()
+        };
+        let mut listed_slots = 0..MAX_VERSION_MAPS;
+        let summarize = |(&child, sums)| {
+            let totals = decode_totals(sums);
+            let is_listed =
+                totals.availability.unavailable_bytes > 0 && listed_slots.next().is_some();
+            let inherited_losses = if is_listed {
+                list_inherited_losses(child)
+            } else {
+                Vec::new()
+            };
+            (
+                chain.get_layer_id(child),
+                ChildSummary {
+                    totals,
+                    inherited_losses,
+                },
+            )
+        };
+        Some(children.iter().zip(sums).rev().map(summarize).collect())
     }
 }
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 
 use cep_layout::{Placement, VersionId};
+use cep_messages::admin::MAX_MAP_SLICES;
 use cep_messages::holdings_table::HoldingsTable;
 
 use super::announcements::{Announcements, combine_announcements, iter_unannounced};
@@ -158,14 +159,22 @@ fn summarize_copies(
     announcements: &Announcements,
 ) -> CopySummary {
     let copies = combine_announcements(sealed, announcements);
-    let (availability, map) = copies.count_copies(entry.has_map.then_some(&[]));
+    // The map omits unused slices, so this demand marks each with its index.
+    let indexes = (entry.has_map).then(|| Vec::from_iter(0..MAX_MAP_SLICES as u32));
+    let (availability, map) = copies.count_copies(indexes.as_deref());
+    let map = (map.into_iter()).map(|mut slice| {
+        (
+            std::mem::take(&mut slice.waiting_request_count) as usize,
+            slice,
+        )
+    });
     CopySummary {
         totals: CopyTotals {
             has_unannounced_holder: iter_unannounced(sealed, announcements).next().is_some(),
             availability,
             scarce_bytes: copies.count_scarce_bytes(),
         },
-        map,
+        map: map.collect(),
         lost_ranges: match availability.unavailable_bytes {
             0 => Vec::new(),
             _ => copies.list_lost_ranges(),

@@ -20,8 +20,8 @@ pub(super) struct CopySummary {
     pub totals: CopyTotals,
     /// Only the layers of a chain with children have them.
     pub runs: Option<CopyRuns>,
-    /// Without the waiting requests.
-    pub map: Vec<MapSlice>,
+    /// The slices with used bytes, each after its index, without the waiting requests.
+    pub map: Vec<(usize, MapSlice)>,
     pub lost_ranges: Vec<FileRange>,
     pub lost_file_count: u64,
 }

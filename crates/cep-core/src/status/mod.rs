@@ -5,6 +5,7 @@
 //! [`CountingJob`], and [`OverviewDraft::complete`].
 
 mod announcements;
+mod chain_maps;
 mod children;
 mod copies;
 mod copy_cache;
@@ -21,22 +22,24 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cep_layout::{CellId, RangeSet, VersionId};
+use cep_layout::{CellId, LayerIndex, RangeSet, VersionId};
 use cep_messages::admin::{
-    ATTACHMENT_PERIOD, Deficit, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_REQUESTS,
-    MAX_VERSION_MAPS, NodeStatus, Overview, RequestState, VersionStatus,
+    ATTACHMENT_PERIOD, Deficit, LostCells, MAX_LOST_RANGES_PER_PAGE, MAX_OVERVIEW_LOST_RANGES,
+    MAX_OVERVIEW_REQUESTS, MAX_VERSION_MAPS, MapSlice, NodeStatus, Overview, RequestState,
+    VersionStatus,
 };
 use cep_messages::log::UnixSeconds;
 use cep_messages::session::Subject;
 use itertools::Itertools;
 
-use crate::catalog::{SealedVersion, VersionView};
+use crate::catalog::{SealedVersion, SharedChain, VersionView};
 use crate::leader::{Leader, Observation};
 use crate::requests::RequestRecord;
 use crate::state::ClusterState;
 pub use announcements::Announcements;
 pub(crate) use announcements::combine_announcements;
 use announcements::iter_unannounced;
+use chain_maps::{ChainSlices, iter_inherited_slices};
 use children::{ChainChildren, list_chains};
 use copy_cache::VersionCounts;
 pub use copy_cache::{CopyCache, CountingJob, list_changed_versions};
@@ -51,8 +54,8 @@ pub struct OverviewDraft {
     sealed_versions: Vec<SealedVersion>,
     /// The time of the seal of each of `sealed_versions`.
     seal_times: Vec<Option<UnixSeconds>>,
-    /// Those that the planner knows only as parts of a chain.
-    chain_layers: BTreeSet<VersionId>,
+    /// Those with a map that the planner knows only as parts of a chain.
+    chain_layers: Vec<(VersionId, SharedChain, LayerIndex)>,
     chains: BTreeMap<VersionId, ChainChildren>,
     active_requests: RequestSizes,
     /// The active requests of each entry of `overview.jobs`.
@@ -115,6 +118,17 @@ impl OverviewDraft {
             versions,
             request_counts: request_counts.to_vec(),
             match_count: (!words.is_empty()).then(|| matches.iter().flatten().count() as u64),
+            unsearched_count: match words.is_empty() {
+                true => 0,
+                false => {
+                    let records = RequestState::ALL
+                        .iter()
+                        .flat_map(|&kind| state.requests.iter_state(kind));
+                    records
+                        .filter(|it| origins.lacks_details(it) && !origins.is_match(it, &words))
+                        .count() as u64
+                }
+            },
             jobs,
             omitted_job_count,
             oldest_requests: oldest
@@ -132,7 +146,12 @@ impl OverviewDraft {
                 .iter()
                 .take(MAX_VERSION_MAPS)
                 .map(|layer| layer.info.id))
-            .filter(|&id| state.catalog.find_chain(id).is_some())
+            .filter_map(|id| {
+                state
+                    .catalog
+                    .find_chain(id)
+                    .map(|(chain, index)| (id, chain, index))
+            })
             .collect(),
             chains: list_chains(&state.catalog),
             seal_times: (sealed_versions.iter())
@@ -161,12 +180,22 @@ impl OverviewDraft {
         let (requests, versions): (Vec<_>, Vec<_>) = (requests.collect(), versions.collect());
         let active_requests = std::mem::take(&mut self.active_requests);
         let job_requests = std::mem::take(&mut self.job_requests);
-        move |leader, now| Observation {
-            job_progress: (job_requests.iter())
-                .map(|requests| leader.sum_job_progress(now, requests))
-                .collect(),
-            total_progress: leader.sum_progress(now, &active_requests),
-            ..leader.observe(now, &requests, &versions)
+        let layers = self.chain_layers.iter();
+        let chain_slices =
+            Vec::from_iter(layers.map(|(id, chain, index)| (*id, ChainSlices::new(chain, *index))));
+        move |leader, now| {
+            let mut observation = Observation {
+                job_progress: (job_requests.iter())
+                    .map(|requests| leader.sum_job_progress(now, requests))
+                    .collect(),
+                total_progress: leader.sum_progress(now, &active_requests),
+                ..leader.observe(now, &requests, &versions)
+            };
+            let demand = chain_slices
+                .iter()
+                .map(|(id, slices)| (*id, slices.measure_demand(leader)));
+            observation.demand.extend(demand);
+            observation
         }
     }
 
@@ -228,8 +257,9 @@ impl OverviewDraft {
             {
                 continue;
             }
+            let child = (child_totals.as_ref()).and_then(|it| Some(&it.get()?[&version.id]));
             let totals = match child_totals {
-                Some(totals) => totals.get().map(|totals| totals[&version.id]),
+                Some(_) => child.map(|child| child.totals),
                 None => summary.get().map(|summary| summary.totals),
             };
             let totals = totals.filter(|it| !(is_new_leader && it.has_unannounced_holder));
@@ -239,7 +269,12 @@ impl OverviewDraft {
             version.availability = Some(totals.availability);
             version.below_target_bytes =
                 (version.target_copy_count).map(|count| totals.scarce_bytes[count as usize - 1]);
-            version.lost_ranges.clone_from(&summary.lost_ranges);
+            let inherited_losses = child.iter().flat_map(|child| &child.inherited_losses);
+            let lost_ranges = summary.lost_ranges.iter().chain(inherited_losses);
+            version.lost_ranges = lost_ranges
+                .take(MAX_OVERVIEW_LOST_RANGES)
+                .cloned()
+                .collect();
             version.own_deficit = Some(Deficit {
                 unavailable_bytes: summary.totals.availability.unavailable_bytes,
                 lost_file_count: summary.lost_file_count,
@@ -247,12 +282,18 @@ impl OverviewDraft {
                     .map_or(0, |count| summary.totals.scarce_bytes[count as usize - 1]),
             });
             if let Some(demand) = observation.demand.get(&version.id) {
-                version.map.clone_from(&summary.map);
-                let has_own_cells = !self.chain_layers.contains(&version.id);
-                let demand = demand.iter().filter(|_| has_own_cells);
-                for (slice, &request_count) in version.map.iter_mut().zip(demand) {
-                    slice.waiting_request_count = request_count;
-                }
+                let inherited_demand = demand.last().copied().unwrap_or(0);
+                let inherited = iter_inherited_slices(
+                    totals,
+                    summary.totals,
+                    version.inherited_bytes,
+                    inherited_demand,
+                );
+                let own = summary.map.iter().map(|(index, slice)| MapSlice {
+                    waiting_request_count: demand.get(*index).copied().unwrap_or(0),
+                    ..slice.clone()
+                });
+                version.map = inherited.chain(own).collect();
             }
         }
         overview

@@ -97,8 +97,14 @@ impl OriginTable {
         (!job.as_str().is_empty()).then_some(job)
     }
 
+    /// Returns whether the worker of `record` has stated its origin or its error only to another replica.
+    pub(super) fn lacks_details(&self, record: &RequestRecord) -> bool {
+        !self.origins.contains_key(&record.registration.request)
+            || (has_error(record) && self.get_error(record).is_none())
+    }
+
     fn get_error(&self, record: &RequestRecord) -> Option<&str> {
-        if record.state != RequestState::Failed {
+        if !has_error(record) {
             return None;
         }
         let (peer, error) = self.errors.get(&record.registration.request)?;
@@ -126,4 +132,11 @@ impl OriginTable {
             words.iter().all(|word| text.contains(word))
         }
     }
+}
+
+fn has_error(record: &RequestRecord) -> bool {
+    matches!(
+        record.state,
+        RequestState::Failed | RequestState::Unavailable
+    )
 }

@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep};
 use super::goal::{Batch, Goal};
 use super::leases::apply_renewals;
 use super::listing::{list_batches, list_nodes, select_placed_segments};
-use super::progress::report_progress;
+use super::progress::run_with_reports;
 use super::retries::RetrySchedule;
 use super::unrecorded::record_stored_copies;
 use super::{Outcome, Progress};
@@ -96,10 +96,8 @@ impl<'a> Job<'a> {
         versions: &[VersionInfo],
         used_by: Option<VersionId>,
     ) -> Result<Outcome, Error> {
-        tokio::select! {
-            result = self.reach_goal(versions, used_by) => result,
-            never = report_progress(self.client, self.run, &self.command, self.progress) => match never {},
-        }
+        let job = self.reach_goal(versions, used_by);
+        run_with_reports(self.client, self.run, &self.command, self.progress, job).await
     }
 
     async fn reach_goal(

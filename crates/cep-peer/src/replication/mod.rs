@@ -60,10 +60,12 @@ pub async fn drain_node(
     progress: &Mutex<Progress>,
 ) -> Result<Outcome, Error> {
     let drain = call_catalog!(client, ReplicationCall::StartDrain(node).into() => Draining);
+    let name =
+        (list_nodes(client).await?.remove(&node)).map_or(node.to_string(), |entry| entry.name);
     Job::new(
         client,
         Goal::Drain { node, drain },
-        format!("drain {node}"),
+        format!("drain {name}"),
         progress,
     )
     .run(&catalog::list_layers(client, None).await?, None)

@@ -1,12 +1,12 @@
 //! The progress of a replication, drain or scrub, and its reports to the leader.
 
-use std::convert::Infallible;
-
-use cep_messages::admin::{AdminCall, COPY_RUN_REPORT_INTERVAL, CopyRunStatus};
+use cep_messages::admin::{AdminCall, COPY_RUN_REPORT_INTERVAL, CopyRunState, CopyRunStatus};
 use cep_messages::replication::RunId;
-use cep_session::SchedulerClient;
+use cep_session::{Error, SchedulerClient};
 use parking_lot::Mutex;
 use serde::Serialize;
+
+use super::outcome::Outcome;
 
 /// The progress of a drain, a replication or a scrub.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -21,15 +21,16 @@ pub struct Progress {
     pub copied_bytes: u64,
 }
 
-/// Sends `progress` to the leader periodically. Only the status needs it, so errors are ignored.
-pub(super) async fn report_progress(
+/// Runs `job`, and sends `progress` to the leader periodically and at its end. Only the status needs that,
+/// so errors are ignored.
+pub(super) async fn run_with_reports(
     client: &SchedulerClient,
     run: RunId,
     command: &str,
     progress: &Mutex<Progress>,
-) -> Infallible {
-    loop {
-        tokio::time::sleep(COPY_RUN_REPORT_INTERVAL).await;
+    job: impl Future<Output = Result<Outcome, Error>>,
+) -> Result<Outcome, Error> {
+    let send_report = async |state| {
         let current = *progress.lock();
         let status = CopyRunStatus {
             command: command.to_owned(),
@@ -37,9 +38,26 @@ pub(super) async fn report_progress(
             verified_bytes: (current.completed_bytes + current.in_flight_bytes)
                 .min(current.total_bytes),
             copied_bytes: current.copied_bytes,
+            state,
         };
         let _ = client
             .call_admin(AdminCall::ReportCopyRun(run, status))
             .await;
-    }
+    };
+    let report_forever = async {
+        loop {
+            tokio::time::sleep(COPY_RUN_REPORT_INTERVAL).await;
+            send_report(CopyRunState::Running).await;
+        }
+    };
+    let result = tokio::select! {
+        result = job => result,
+        never = report_forever => never,
+    };
+    let state = match &result {
+        Ok(Outcome { error: None, .. }) => CopyRunState::Complete,
+        _ => CopyRunState::Failed,
+    };
+    let _ = tokio::time::timeout(COPY_RUN_REPORT_INTERVAL, send_report(state)).await;
+    result
 }

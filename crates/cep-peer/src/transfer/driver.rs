@@ -231,7 +231,9 @@ impl Driver {
             (_, Some(StopReason::Failure(error))) | (Some(error), _) => Some(error),
             _ => None,
         };
-        if let Some(error) = error.filter(|_| outcome == Outcome::Failed) {
+        if let Some(error) =
+            error.filter(|_| matches!(outcome, Outcome::Failed | Outcome::Unavailable))
+        {
             self.attachment.session.set_error(error);
         }
         let commit = tokio::spawn(self.attachment.session.finish(outcome));

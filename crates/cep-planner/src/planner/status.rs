@@ -176,24 +176,27 @@ impl Planner {
             .map_or(0, |version| version.layout.get_cells().end);
         let bucket_count = cell_count.min(bucket_count as u64);
         let get_start = |bucket: u64| cell_count * bucket / bucket_count;
-        let demands = (0..bucket_count).map(|bucket| {
-            let masks =
-                cells::iter_masks(std::iter::once(get_start(bucket)..get_start(bucket + 1)));
-            let regions = masks.filter_map(|(id, cells)| {
-                Some((self.state.index.find_region(version, id)?, cells))
-            });
-            regions.fold(RegionDemand::default(), |demand, (region, cells)| {
-                RegionDemand {
-                    waiting_request_count: demand
-                        .waiting_request_count
-                        .max(region.waiters.counts.select_largest(cells).1),
-                    relay_count: demand
-                        .relay_count
-                        .max(region.relays.counts.select_largest(cells).1),
-                }
-            })
-        });
-        demands.collect()
+        let buckets = (0..bucket_count).map(|bucket| get_start(bucket)..get_start(bucket + 1));
+        buckets
+            .map(|cells| self.get_cell_demand(version, cells))
+            .collect()
+    }
+
+    /// Returns the largest demand for one of `cells`.
+    pub fn get_cell_demand(&self, version: VersionId, cells: std::ops::Range<u64>) -> RegionDemand {
+        let masks = cells::iter_masks(std::iter::once(cells));
+        let regions = masks
+            .filter_map(|(id, cells)| Some((self.state.index.find_region(version, id)?, cells)));
+        regions.fold(RegionDemand::default(), |demand, (region, cells)| {
+            RegionDemand {
+                waiting_request_count: demand
+                    .waiting_request_count
+                    .max(region.waiters.counts.select_largest(cells).1),
+                relay_count: demand
+                    .relay_count
+                    .max(region.relays.counts.select_largest(cells).1),
+            }
+        })
     }
 
     fn find_bottleneck(

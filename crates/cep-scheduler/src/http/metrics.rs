@@ -150,7 +150,7 @@ fn add_version_metrics(metrics: &mut Metrics, overview: &Overview) {
     metrics.add_family::<Gauge>(
         "version_bytes",
         "The size of the sealed version",
-        sample(|version| Some(version.byte_count)),
+        sample(|version| Some(version.byte_count + version.inherited_bytes)),
     );
     metrics.add_family::<Gauge>(
         "single_copy_bytes",

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use cep_messages::admin::{Deficit, Overview, VersionStatus};
+use cep_messages::admin::{CopyRunState, Deficit, Overview, VersionStatus};
 use indicatif::DecimalBytes;
 use maud::{Markup, html};
 
@@ -26,9 +26,20 @@ pub(super) fn render_alerts(overview: &Overview) -> Markup {
         .filter(|it| it.availability.is_none())
         .count();
     let dead_count = nodes.iter().filter(|it| it.is_alive == Some(false)).count();
+    let usable_nodes = nodes
+        .iter()
+        .filter(|it| it.is_alive != Some(false) && !it.is_draining);
+    let usable_count = usable_nodes.count();
+    let deficient = versions.iter().filter(|it| it.below_target_bytes > Some(0));
+    let highest_target = deficient.filter_map(|it| it.target_copy_count).max();
     html! {
         (render_deficit(versions, lost_bytes, &loss, |version| Some(version.availability?.unavailable_bytes)))
         (render_deficit(versions, below_target_bytes, "are below their repair target", |version| version.below_target_bytes))
+        @if let Some(target) = highest_target.filter(|&target| target as usize > usable_count) {
+            p.banner {
+                "A target of " (target) " copies cannot be reached. Nodes that are alive and not draining: " (usable_count) "."
+            }
+        }
         @if let Some(count @ 1..) = overview.repair.map(|repair| repair.suspended_node_count) {
             p.banner {
                 "Repair is suspended for " (count) " nodes that have failed together. Start them, or run "
@@ -64,7 +75,7 @@ fn render_deficit(
                 span.alert { (DecimalBytes(byte_count)) " " (predicate) ":" }
                 @for (index, version) in largest.enumerate() {
                     @if index > 0 { "," }
-                    " " a href={ "#version-" (version.id) } { (version.name) }
+                    " " a href={ "#version-" (version.id) } { bdi { (version.name) } }
                 }
                 @if affected.len() > MAX_NAMED_VERSIONS { " and " (affected.len() - MAX_NAMED_VERSIONS) " more" }
             }
@@ -80,6 +91,13 @@ pub(super) fn render_copy_progress(overview: &Overview) -> Markup {
     let total_bytes = sizes.fold(0, u64::saturating_add);
     let below_target_bytes = sum_deficits(&overview.versions, |deficit| deficit.below_target_bytes);
     let at_target_bytes = total_bytes.saturating_sub(below_target_bytes);
+    // A node does not say whose tasks it is running.
+    let has_command = (overview.copy_runs.iter()).any(|run| run.state == CopyRunState::Running);
+    let in_flight_bytes = if has_command {
+        0
+    } else {
+        overview.processed_bytes.min(below_target_bytes)
+    };
     let repair = overview.repair.filter(|_| !targets.is_empty());
     html! {
         @if !overview.copy_runs.is_empty() || repair.is_some() {
@@ -91,16 +109,17 @@ pub(super) fn render_copy_progress(overview: &Overview) -> Markup {
                         td { (render_bar(get_percent(run.verified_bytes, run.total_bytes))) }
                         td {
                             (DecimalBytes(run.verified_bytes)) " of " (DecimalBytes(run.total_bytes))
-                            " verified, " (DecimalBytes(run.copied_bytes)) " copied"
+                            " verified, " (DecimalBytes(run.copied_bytes)) " copied; " (run.state.as_str())
                         }
                     }
                 }
                 @if let Some(repair) = repair {
                     tr {
                         td { "Automatic repair" }
-                        td { (render_bar(get_percent(at_target_bytes, total_bytes))) }
+                        td { (render_bar(get_percent(at_target_bytes.saturating_add(in_flight_bytes).min(total_bytes), total_bytes))) }
                         td {
                             (DecimalBytes(at_target_bytes)) " of " (DecimalBytes(total_bytes)) " at their target; "
+                            @if in_flight_bytes > 0 { (DecimalBytes(in_flight_bytes)) " checked or copied by running tasks; " }
                             (DecimalBytes(repair.copied_bytes)) " copied and " (DecimalBytes(repair.deleted_bytes))
                             " deleted since this scheduler started"
                         }

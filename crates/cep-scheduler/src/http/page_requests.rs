@@ -44,6 +44,10 @@ pub(super) fn render_requests(overview: &Overview) -> Markup {
     html! {
         p.note { (overview.describe_request_counts()) }
         @match overview.match_count {
+            Some(count) if overview.unsearched_count > 0 => p.banner {
+                "Matches of the search: " (count) ". More may match, because this replica lacks the host, job or error of "
+                (overview.unsearched_count) " others. Only the leader that has served a request knows those."
+            },
             Some(0) => p.banner { "No request matches all words of the search." },
             Some(count) => p { "Matches of the search: " (count) },
             None => {},

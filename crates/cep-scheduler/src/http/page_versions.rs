@@ -20,7 +20,7 @@ const REPLICA_LEVELS: [(&str, &str); 4] = [
 pub(super) fn render_version(version: &VersionStatus) -> Markup {
     html! {
         h3 id={ "version-" (version.id) } {
-            (version.name) " "
+            bdi { (version.name) } " "
             span.note {
                 (DecimalBytes(version.byte_count))
                 @if version.inherited_bytes > 0 {
@@ -41,11 +41,13 @@ pub(super) fn render_version(version: &VersionStatus) -> Markup {
                     @for (byte_count, text) in bytes.iter_warnings() {
                         ", " span.alert { (DecimalBytes(byte_count)) " " (text) }
                     }
+                } @else {
+                    ", " span.alert { "this replica cannot tell whether bytes are lost" }
                 }
             }
         }
         @if !version.map.is_empty() { (render_map(&version.map)) }
-        (render_lost_ranges(&version.lost_ranges))
+        (render_lost_ranges(version))
     }
 }
 
@@ -99,15 +101,21 @@ fn render_file_labels(slices: &[MapSlice]) -> Markup {
     }
 }
 
-fn render_lost_ranges(ranges: &[FileRange]) -> Markup {
+fn render_lost_ranges(version: &VersionStatus) -> Markup {
+    let ranges = &version.lost_ranges;
+    let lost_bytes = version.availability.map_or(0, |it| it.unavailable_bytes);
+    let listed_bytes: u64 = ranges
+        .iter()
+        .map(|it| it.offsets.end - it.offsets.start)
+        .sum();
     html! {
-        @if !ranges.is_empty() {
+        @if lost_bytes > 0 || !ranges.is_empty() {
             p.lost {
                 span.alert { "No live copy:" }
                 @for FileRange { file, offsets } in ranges {
                     " " code { (file) } " bytes " (offsets.start) "–" (offsets.end) ";"
                 }
-                @if ranges.len() == MAX_OVERVIEW_LOST_RANGES {
+                @if ranges.len() == MAX_OVERVIEW_LOST_RANGES || listed_bytes < lost_bytes {
                     " " code { "cep get NAME@VERSION --dry-run --json" } " lists all."
                 }
             }

@@ -95,14 +95,19 @@ impl Sessions {
         }
         let create_draft = |state: &_| OverviewDraft::new(state, &self.lock_origins(), search);
         let mut draft = self.0.raft.read(create_draft);
-        let leader_age = self.0.raft.get_role_duration();
         let is_leader = self.0.raft.get_leadership().is_serving;
         let observe = draft.prepare_observation();
         let observe = self.0.leader.inspect(|leader, now| observe(leader, now));
-        let observation = tokio::time::timeout(OBSERVATION_TIMEOUT, observe)
-            .await
-            .ok()
-            .flatten();
+        let (observation, barrier) = tokio::join!(
+            tokio::time::timeout(OBSERVATION_TIMEOUT, observe),
+            tokio::time::timeout(OBSERVATION_TIMEOUT, self.0.raft.wait_for_read_barrier()),
+        );
+        let observation = observation.ok().flatten();
+        // A deposed leader's nodes have left it, so like a new leader it cannot tell that a node is dead.
+        let leader_age = match barrier {
+            Ok(Ok(())) => self.0.raft.get_role_duration(),
+            _ => Duration::ZERO,
+        };
         let (draft, job) = run_blocking(move || {
             if observation.is_none() && !is_leader {
                 *cache = CopyCache::default();
@@ -126,6 +131,10 @@ impl Sessions {
             run_blocking(move || draft.complete(leader_age, read_wall_clock())).await;
         overview.repair = is_leader.then(|| *self.0.repair_status.lock());
         if is_leader {
+            let live_nodes = overview.nodes.iter().filter(|node| node.has_session());
+            overview.processed_bytes = (live_nodes
+                .map(|node| self.0.catalog.get_processed_bytes(node.id)))
+            .fold(0, u64::saturating_add);
             overview.copy_runs = self
                 .0
                 .copy_runs

@@ -141,7 +141,7 @@ fn format_status(status: &ClusterStatus) -> String {
         sections.extend(describe_loss(overview));
         sections.extend(describe_repair(overview));
         if !overview.copy_runs.is_empty() {
-            let header = ["COMMAND", "SIZE", "VERIFIED", "COPIED"];
+            let header = ["COMMAND", "SIZE", "VERIFIED", "COPIED", "STATE"];
             sections.push(format_table(
                 header,
                 overview.copy_runs.iter().map(format_copy_run),
@@ -168,10 +168,16 @@ fn describe_loss(overview: &Overview) -> Option<String> {
     })
 }
 
-fn format_copy_run(run: &CopyRunStatus) -> [String; 4] {
+fn format_copy_run(run: &CopyRunStatus) -> [String; 5] {
     let [total, verified, copied] =
         [run.total_bytes, run.verified_bytes, run.copied_bytes].map(format_bytes);
-    [run.command.clone(), total, verified, copied]
+    [
+        run.command.clone(),
+        total,
+        verified,
+        copied,
+        run.state.as_str().to_owned(),
+    ]
 }
 
 fn format_job_section(overview: &Overview) -> Option<String> {

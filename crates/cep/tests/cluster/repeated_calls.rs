@@ -55,7 +55,7 @@ impl Fixture {
     /// Sends `call` to the leader, and returns its successful reply as text.
     fn send_call(&self, role: Role, call: &Call) -> String {
         let config =
-            Config::load(&get_config_path(&self.cluster.get_path("cluster"), role)).unwrap();
+            Config::load(get_config_path(&self.cluster.get_path("cluster"), role)).unwrap();
         let exchange = async |leader: String| -> Option<Result<Reply, CallError>> {
             let replica = config.schedulers.iter().find(|it| it.name == leader)?;
             let endpoint = Endpoint::new(&config).unwrap();

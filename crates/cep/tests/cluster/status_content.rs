@@ -179,3 +179,128 @@ fn failed_request_has_the_error_of_its_worker() {
             .any(|error| error.contains("directory"))
     });
 }
+
+#[test]
+fn child_has_the_demand_size_and_losses_of_all_its_bytes() {
+    let cluster = Cluster::start(2);
+    cluster.write_file("first/inherited", generate_bytes(4, 3_000_000));
+    cluster.write_file("first/dropped", "dropped");
+    cluster.write_file("second/own", generate_bytes(5, 20_000_000));
+    for command in [
+        "publish ocean@v1 first --node cluster/node-0",
+        "seal ocean@v1",
+        "publish ocean@v2 second --node cluster/node-1 --parent ocean@v1 --remove dropped",
+        "seal ocean@v2",
+    ] {
+        cluster.cep(command).expect_success();
+    }
+    let leader = find_leader_page(&cluster);
+    let wait_for_child = |fragment: &str| {
+        wait_for(fragment, || {
+            let page = fetch_page(&leader, "/");
+            let mut sections = page.split("<h3").skip(1);
+            let child = sections.find(|section| section.contains("<bdi>ocean@v2</bdi>"))?;
+            child.contains(fragment).then(|| child.to_owned())
+        })
+    };
+    wait_for_page(
+        &leader,
+        "/metrics",
+        "cep_version_bytes{version=\"ocean@v2\"} 23000000\n",
+    );
+
+    let download = (cluster.cep("get ocean@v2 own --download-limit 100kB --output output")).spawn();
+    wait_for_child("own: 1 live copies, 1 waiting requests");
+    drop(download);
+    cluster.kill("node-0");
+
+    let child = wait_for_child("<code>inherited</code> bytes 0–3000000");
+    assert!(
+        child.contains("flex-grow:3000000\" title=\"(inherited): 0 live copies"),
+        "{child}"
+    );
+    assert!(!child.contains("dropped"), "{child}");
+}
+
+#[test]
+fn follower_says_what_it_does_not_know() {
+    let cluster = Cluster::start_with_replicas(1, b"data");
+    (cluster.cep("get ocean@v1 --job basin-study --output output")).expect_success();
+    let follower =
+        ["scheduler-0", "scheduler-1"][usize::from(cluster.find_leader() == "scheduler-0")];
+    let follower = cluster.find_http_address(follower);
+
+    let page = wait_for_page(
+        &follower,
+        "/?search=no-such-job",
+        "lacks the host, job or error of 1 others",
+    );
+
+    assert!(!page.contains("No request matches"), "{page}");
+    assert!(
+        page.contains("active requests, <span class=\"alert\">this replica cannot tell"),
+        "{page}"
+    );
+}
+
+#[test]
+fn ended_drain_has_its_name_and_result_and_an_impossible_target_its_reason() {
+    let cluster = Cluster::start(2);
+    cluster.publish_part("ocean@v1", "a", 0, b"data", 0..4);
+    cluster.cep("seal ocean@v1").expect_success();
+    cluster.cep("dataset set ocean --copies 2").expect_success();
+
+    // The status has a run for only 5 s after its end.
+    wait_until("the ended drain in the status", || {
+        cluster.cep("drain node-0").expect_success();
+        let status = cluster.get_status();
+        status["copy_runs"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .any(|run| {
+                run["command"] == "drain node-0"
+                    && run["state"] == "complete"
+                    && run["verified_bytes"] == 4
+            })
+    });
+    cluster.cep("dataset set ocean --copies 3").expect_success();
+
+    let reason =
+        "A target of 3 copies cannot be reached. Nodes that are alive and not draining: 1.";
+    wait_for_page(&find_leader_page(&cluster), "/", reason);
+}
+
+#[test]
+fn unavailable_request_has_the_error_of_its_worker() {
+    let cluster = Cluster::start(1);
+    let path = cluster.write_file("data/a", "data");
+    (cluster.cep("publish ocean@v1 data --node cluster/node-0")).expect_success();
+    cluster.cep("seal ocean@v1").expect_success();
+    std::fs::remove_file(path).unwrap();
+
+    (cluster.cep("get ocean@v1 --output output")).expect_failure(3, &[]);
+
+    wait_for_page(
+        &find_leader_page(&cluster),
+        "/",
+        "4 bytes of ocean@v1 are unavailable",
+    );
+}
+
+#[test]
+fn page_shows_the_progress_of_repair_within_one_file() {
+    let cluster = Cluster::start_with("--nodes 2 --upload-limit 200kB");
+    let content = generate_bytes(2, 20_000_000);
+    cluster.publish_part("ocean@v1", "a", 0, &content, 0..content.len());
+    cluster.cep("seal ocean@v1").expect_success();
+
+    cluster.cep("dataset set ocean --copies 2").expect_success();
+
+    let page = wait_for_page(
+        &find_leader_page(&cluster),
+        "/",
+        "B checked or copied by running tasks",
+    );
+    assert!(page.contains("0 B of 20.00 MB at their target"), "{page}");
+}
