@@ -18,4 +18,4 @@
 Listing inherited losses takes time in proportion to a child's files, so only the 8 latest damaged children of a chain get a list. A full map of a child
 would take that time at every change of an announcement, which is why its inherited bytes are not in file order.
 
-**Tests.** `cluster/status_content.rs`. The deposed leader is checked by `tests/promises`; its window is under a second, so it has no test of its own.
+**Tests.** `cluster/status_content.rs`. `tests/promises` no longer exempts a deposed leader; its window is under a second, so it has no test of its own.

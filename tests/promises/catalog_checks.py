@@ -3,7 +3,7 @@
 import signal
 from collections.abc import Iterator
 
-from history import CATCH_UP_S, ELECTION_S, History, Violation, get_dataset
+from history import ELECTION_S, History, Violation, get_dataset
 from records import Catalog, Command, Status
 
 STATUS_LIMIT_S = 3
@@ -66,9 +66,6 @@ def check_status(history: History, status: Status) -> Iterator[Violation]:
     period = (status.start_s, status.end_s)
     if status.end_s - status.start_s > STATUS_LIMIT_S + history.sum_stalls(*period):
         yield Violation("status", f"the answer took {status.end_s - status.start_s:.1f} s", status)
-    # A known issue: the metrics of a deposed leader are wrong until it learns of its successor.
-    if history.list_faults(status.start_s - CATCH_UP_S, status.end_s, status.source):
-        return
     has_stable_leader = not history.list_faults(
         status.start_s - ELECTION_S, status.end_s, "scheduler"
     )
