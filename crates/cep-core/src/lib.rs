@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod catalog;
+pub mod copy_policy;
 pub mod counter_history;
 mod counting;
 pub mod fair_queue;

@@ -10,6 +10,8 @@
 
 mod counted;
 #[cfg(test)]
+mod model;
+#[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;

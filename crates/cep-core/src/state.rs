@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::{AccessState, ChangeContext, describe_change};
 use crate::catalog::Catalog;
+use crate::copy_policy::{CopyPolicy, PolicyChange};
 use crate::nodes::NodeTable;
 use crate::operations::OperationTable;
 use crate::requests::RequestTable;
@@ -34,6 +35,7 @@ pub struct ClusterState {
     pub revoked_credentials: Revocations,
     pub access: AccessState,
     pub operations: OperationTable,
+    pub copy_policy: CopyPolicy,
 }
 
 impl ClusterState {
@@ -111,7 +113,11 @@ impl ClusterState {
                     min_revision,
                     is_format_5,
                 };
+                let policy_change = PolicyChange::from_change(&change).filter(|_| !is_format_5);
                 let applied = self.apply_change(log_index, &context, change)?;
+                if let Some(change) = policy_change {
+                    self.copy_policy.record_change(change, min_revision);
+                }
                 if let Some(action) = action {
                     self.access.log.append_entry(time, &author.name, action);
                 }
@@ -158,7 +164,17 @@ impl ClusterState {
             } => (self.access)
                 .change_dataset(&mut self.catalog, context, dataset, settings, access)
                 .map(|reply| Applied::Catalog(Box::new(reply))),
-            Change::ForgetNode(node) => self.apply(log_index, Command::ForgetNode(node)),
+            Change::ForgetNode(node) if context.is_format_5 => {
+                self.apply(log_index, Command::ForgetNode(node))
+            }
+            Change::ForgetNode(node) => {
+                self.nodes.remove(node);
+                Ok(Applied::Done)
+            }
+            Change::MergeNodePolicy(node, stored) => {
+                (self.copy_policy).merge_node_policy(&mut self.catalog, log_index, node, &stored);
+                Ok(Applied::Done)
+            }
             Change::RevokeCredentials { name, time } => {
                 self.apply(log_index, Command::RevokeCredentials { name, time })
             }

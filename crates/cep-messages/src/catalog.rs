@@ -11,6 +11,7 @@ use cep_layout::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::copy_policy::NodePolicy;
 use crate::publication::{LayoutHash, PartNumber, PublicationId, Task, TaskId, TaskResult};
 use crate::replication::{
     BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
@@ -85,6 +86,7 @@ pub enum CatalogCall {
         cursor: Option<CatalogCursor>,
         /// What the tasks in `running` have checked or downloaded so far.
         processed_bytes: u64,
+        policy: NodePolicy,
     },
     /// Delivers the result of a task: [`CatalogReply::Done`].
     CompleteTask {
@@ -165,6 +167,7 @@ pub enum CatalogReply {
     Tasks {
         tasks: Vec<(TaskId, Task)>,
         changes: CatalogChanges,
+        policy: NodePolicy,
     },
     /// One entry for each version of the call.
     NodeVersions(Vec<NodeVersion>),
@@ -461,7 +464,7 @@ pub enum CatalogCommand {
         source: String,
         publication: PublicationId,
     },
-    /// Like [`Self::CancelDrain`], which earlier logs have. Its repetition spares a later drain.
+    /// Like [`Self::CancelDrain`], if this is the current drain. Earlier logs have it.
     CancelDrainById(NodeId, DrainId),
     /// Like [`Self::WithdrawPublication`], also if `node` has adopted the publication.
     DiscardPublication {

@@ -6,6 +6,7 @@ pub mod cache;
 mod call_error;
 pub mod catalog;
 mod codec;
+pub mod copy_policy;
 pub mod dispatch;
 pub mod epoch;
 pub mod holdings_table;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::{AccessChange, Grant, GrantRevision};
 use crate::call_error::CallError;
 use crate::catalog::{CatalogCommand, CatalogReply};
+use crate::copy_policy::NodePolicy;
 use crate::operation::OperationId;
 use crate::repair::SettingsChange;
 use crate::revocation::UnixMilliseconds;
@@ -32,7 +33,7 @@ pub enum Command {
         instance: InstanceId,
         registration: HolderRegistration,
     },
-    /// Removes the record of a holder. It can register again.
+    /// Removes the record of a holder and ends its drain, as earlier logs have it.
     ForgetNode(NodeId),
     /// [`Self::RequestWithAge`] as logs of format 2 have it. It measures the retention by `time`.
     Request {
@@ -113,6 +114,7 @@ pub enum Change {
         settings: SettingsChange,
         access: AccessChange,
     },
+    /// Removes the record of a holder. It can register again, and keeps its drain.
     ForgetNode(NodeId),
     RevokeCredentials {
         name: String,
@@ -125,6 +127,8 @@ pub enum Change {
     },
     /// Takes the later fields of a grant that a scheduler had signed before a restore.
     AdoptGrant(Grant),
+    /// Takes from the policy that a node has stored what the log lacks.
+    MergeNodePolicy(NodeId, NodePolicy),
 }
 
 /// A change to the request table. `owner` is the name in the caller's credential.

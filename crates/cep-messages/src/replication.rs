@@ -35,7 +35,7 @@ pub struct FileRange {
 pub enum ReplicationCall {
     /// Marks a node as draining, unless it has parts of an open version: `Draining`.
     StartDrain(NodeId),
-    /// Lets a node accept publications and pinned copies again, if this is its current drain: `Done`.
+    /// Lets a node accept publications and pinned copies again: `Done`.
     CancelDrain(NodeId, DrainId),
     /// Sums what the catalog places on `node` of each version in `names`: `Holdings`.
     ListHoldings {

@@ -103,6 +103,9 @@ pub(crate) fn describe_change(catalog: &Catalog, change: &Change) -> Option<Acti
             let options = describe_options(&SettingsChange::default(), &access);
             format!("adopt {dataset}{options}")
         }
+        Change::MergeNodePolicy(node, _) => {
+            format!("take the drain and the targets that node {node} has stored")
+        }
         Change::ForgetNode(node) => format!("forget node {node}"),
         Change::RevokeCredentials { name, .. } => format!("revoke the credentials of {name}"),
         Change::IssueCredential { name, role } => format!("issue a {role} credential to {name}"),
@@ -154,6 +157,7 @@ fn describe_command(catalog: &Catalog, command: &CatalogCommand) -> Option<Actio
         &CatalogCommand::StartDrain(node) if catalog.get_drain(node).is_none() => {
             Single(format!("drain node {node}"))
         }
+        CatalogCommand::CancelDrain(node) => Single(format!("cancel the drain of node {node}")),
         &CatalogCommand::CancelDrainById(node, drain) if catalog.get_drain(node) == Some(drain) => {
             Single(format!("cancel the drain of node {node}"))
         }

@@ -1,6 +1,6 @@
 //! The operations of drains and pinned copies on the catalog.
 //!
-//! A draining node has no part of an open version, and accepts no new data. It still records the
+//! A draining node accepts no new data. It still records the
 //! copies that it stores, which no other drain counts, so that its own drain includes them.
 
 use std::collections::BTreeSet;
@@ -113,7 +113,12 @@ impl Catalog {
                 open.name
             )));
         }
-        Ok(*self.drains.entry(node).or_insert(log_index))
+        Ok(self.insert_drain(log_index, node))
+    }
+
+    /// Makes `node` draining, even if it has parts of an open version.
+    pub(crate) fn insert_drain(&mut self, log_index: u64, node: NodeId) -> DrainId {
+        *self.drains.entry(node).or_insert(log_index)
     }
 
     pub(crate) fn end_drain(&mut self, node: NodeId) {

@@ -6,7 +6,9 @@ use std::sync::atomic::AtomicU64;
 
 use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::repair::PinnedBinding;
-use cep_messages::replication::{CopyAction, CopyReport, CopyTask, PinRequester, ReplicationCall};
+use cep_messages::replication::{
+    CopyAction, CopyReport, CopyTask, PinRequester, ReplicationCall, get_group_keys,
+};
 use cep_messages::share::Owner;
 use cep_session::{Error, ErrorKind, catalog};
 use cep_store::holder::{HolderWriter, PinOptions, SkippedCopies, StagedCopies};
@@ -79,6 +81,7 @@ impl TaskRunner {
             requester,
         } = action
         {
+            self.check_not_draining()?;
             if requester == PinRequester::Drain {
                 self.store.check_identified_directory()?;
             }
@@ -119,13 +122,17 @@ impl TaskRunner {
         segments: RangeSet,
         skipped: SkippedCopies,
     ) -> Result<CopyReport, Error> {
-        let store = self.store.clone();
+        let (store, is_draining) = (self.store.clone(), self.is_draining());
         self.run_disk_operation(async {}, &ProgressClock::start(), move |()| {
             store.save_health();
-            Ok(CopyReport {
+            let mut report = CopyReport {
                 published_keys: store.identify_published_files(id, &segments, &skipped)?,
                 ..store.report_copies(id, &segments, &skipped)
-            })
+            };
+            if is_draining {
+                report.uncounted_keys = get_group_keys(&segments);
+            }
+            Ok(report)
         })
         .await
     }

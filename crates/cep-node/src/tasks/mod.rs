@@ -6,6 +6,7 @@
 
 mod changes;
 mod copies;
+mod policy;
 mod reconciliation;
 mod records;
 mod replicas;
@@ -59,6 +60,7 @@ pub(super) struct TaskRunner {
     running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
     changes: ChangeTracker,
     records: records::RecordQueue,
+    policy: policy::PolicyState,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,
 }
@@ -89,6 +91,7 @@ impl TaskRunner {
             running: Mutex::default(),
             changes: ChangeTracker::default(),
             records: Default::default(),
+            policy: Default::default(),
             holdings_changed: Notify::new(),
         }
     }
@@ -115,6 +118,7 @@ impl TaskRunner {
             () = copy_tasks => unreachable!("the sender outlives its receiver"),
             never = self.record_copies_forever() => never,
             never = self.reload_bindings() => never,
+            never = self.store_policy_forever() => never,
             never = self.poll_forever(enqueue) => never,
             never = self.work_forever(receiver) => never,
         }
@@ -144,6 +148,7 @@ impl TaskRunner {
     }
 
     async fn poll_forever(&self, enqueue: impl Fn(TaskId, Task)) -> Infallible {
+        self.load_policy().await;
         loop {
             let poll = self.changes.start_poll();
             let running = self.running.lock().clone();
@@ -153,12 +158,18 @@ impl TaskRunner {
                 running: running.keys().copied().collect(),
                 processed_bytes: counts.sum(),
                 cursor: poll.cursor,
+                policy: self.policy.get_current(),
             };
-            let Ok(CatalogReply::Tasks { tasks, changes }) = self.client.call_catalog(call).await
+            let Ok(CatalogReply::Tasks {
+                tasks,
+                changes,
+                policy,
+            }) = self.client.call_catalog(call).await
             else {
                 sleep(RETRY_DELAY).await;
                 continue;
             };
+            self.policy.follow_leader(policy);
             for (id, task) in tasks {
                 self.running.lock().entry(id).or_default();
                 enqueue(id, task);

@@ -18,6 +18,7 @@ use super::changes::Scope;
 impl TaskRunner {
     /// Has the catalog place on this node all that it stores, and describes what it cannot place.
     pub(super) async fn record_for_drain(&self) -> Result<Vec<String>, Error> {
+        self.store_policy().await;
         let unsealed = self.reconcile_versions(Scope::All, None).await;
         self.record_stored_copies().await?;
         let orphans = self.write(|writer| writer.list_pinned_orphans()).await?;

@@ -212,11 +212,12 @@ impl CatalogService {
                 running,
                 cursor,
                 processed_bytes,
+                policy,
             } => {
                 self.check_node_owner(identity, node)?;
                 self.tasks.set_processed_bytes(node, processed_bytes);
                 self.raft
-                    .run_while_serving(self.poll_tasks(node, &running, cursor))
+                    .run_while_serving(self.poll_tasks(node, &running, cursor, policy))
                     .await
             }
             CatalogCall::PingNode { node, address } => {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCommand, CatalogCursor, CatalogReply, Parent, PublishRequest};
+use cep_messages::copy_policy::NodePolicy;
 use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
 
@@ -101,7 +102,9 @@ impl CatalogService {
         node: NodeId,
         running: &[TaskId],
         cursor: Option<CatalogCursor>,
+        stored_policy: NodePolicy,
     ) -> Result<CatalogReply, CallError> {
+        self.merge_node_policy(node, stored_policy).await?;
         let changed = self.raft.list_catalog_changes(cursor).versions;
         let timeout = if changed.is_some_and(|versions| versions.is_empty()) {
             POLL_TIMEOUT
@@ -113,6 +116,8 @@ impl CatalogService {
         Ok(CatalogReply::Tasks {
             tasks,
             changes: self.raft.list_catalog_changes(cursor),
+            policy: (self.raft)
+                .read(|state| state.copy_policy.get_node_policy(&state.catalog, node)),
         })
     }
 

@@ -4,6 +4,7 @@ use cep_core::catalog::Catalog;
 use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionInfo};
 use cep_messages::access::AccessChange;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
+use cep_messages::copy_policy::NodePolicy;
 use cep_messages::log::{Change, Command};
 use cep_messages::publication::{Task, TaskOutput};
 use cep_messages::replication::{
@@ -30,9 +31,16 @@ impl CatalogService {
             ReplicationCall::StartDrain(node) => {
                 self.propose(CatalogCommand::StartDrain(node)).await
             }
-            ReplicationCall::CancelDrain(node, drain) => {
-                self.propose(CatalogCommand::CancelDrainById(node, drain))
-                    .await
+            ReplicationCall::CancelDrain(node, _) => {
+                self.raft.wait_for_read_barrier().await?;
+                if self.raft.read(|state| {
+                    state.nodes.get(node).is_none() && state.catalog.get_drain(node).is_none()
+                }) {
+                    return Err(CallError::NotFound(format!(
+                        "node {node} is neither registered nor draining; `cep status` lists the nodes"
+                    )));
+                }
+                self.propose(CatalogCommand::CancelDrain(node)).await
             }
             ReplicationCall::ListHoldings { node, names } => {
                 if names.len() > MAX_HOLDING_NAME_COUNT {
@@ -142,6 +150,19 @@ impl CatalogService {
         if *access != AccessChange::default() {
             let revision = self.raft.read(|state| state.access.get_grant_revision());
             self.raft.propose(Command::ConfirmGrants(revision)).await?;
+        }
+        Ok(())
+    }
+
+    /// Commits what the log lacks of the policy that `node` has `stored`. No task reaches the node before.
+    pub(super) async fn merge_node_policy(
+        &self,
+        node: NodeId,
+        stored: NodePolicy,
+    ) -> Result<(), CallError> {
+        if (self.raft).read(|state| state.copy_policy.needs_merge(&state.catalog, node, &stored)) {
+            let change = Change::MergeNodePolicy(node, stored);
+            self.proposer.propose_step(change).await?;
         }
         Ok(())
     }

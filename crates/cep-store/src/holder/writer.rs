@@ -2,6 +2,7 @@
 
 mod index_check;
 mod merge;
+mod policy;
 mod release;
 mod reload;
 mod removal;

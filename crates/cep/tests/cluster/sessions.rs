@@ -143,6 +143,7 @@ impl Fixture {
             reattach(holder_registration),
             reattach(stage_registration),
             Call::from(CatalogCall::PollTasks {
+                policy: Default::default(),
                 node,
                 running: Vec::new(),
                 cursor: None,

@@ -68,12 +68,13 @@ async fn run_tasks(site: &Site, node: NodeId, client: &SchedulerClient) -> Resul
     let (mut cursor, mut jobs) = (None, std::collections::HashMap::new());
     loop {
         let poll = CatalogCall::PollTasks {
+            policy: Default::default(),
             node,
             running: Vec::new(),
             cursor,
             processed_bytes: 0,
         };
-        let CatalogReply::Tasks { tasks, changes } = client.call_catalog(poll).await? else {
+        let CatalogReply::Tasks { tasks, changes, .. } = client.call_catalog(poll).await? else {
             bail!("the poll of node {node} has a reply of another type");
         };
         cursor = Some(changes.cursor);

@@ -45,12 +45,13 @@ impl SyntheticHolder {
             let mut cursor = None;
             loop {
                 let call = CatalogCall::PollTasks {
+                    policy: Default::default(),
                     node,
                     running: running.lock().clone(),
                     cursor,
                     processed_bytes: 0,
                 };
-                if let Ok(CatalogReply::Tasks { tasks, changes }) =
+                if let Ok(CatalogReply::Tasks { tasks, changes, .. }) =
                     self.client.call_catalog(call).await
                 {
                     cursor = Some(changes.cursor);
