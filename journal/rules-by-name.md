@@ -29,12 +29,15 @@ The state keeps the revisions of a dataset for good, also after `--readers all`.
 **No fix is possible** if no process has seen the lost change, since no record of it exists. The same holds for the time until such a process reaches the leader: waiting for all nodes would
 make one dead node block the cluster, and the restored log need not even name the node that knows.
 
+Fields with equal revisions at first always took the incoming value, so that a scheduler's grant replaces the one that a node has converted from its old file. But the old format changed a list of publishers
+without a revision, so a lagging follower could have brought a removed publisher back. An incoming grant now wins a tie only if none of its fields is earlier.
+
 ## A restarted node
 
 A stored list may be outdated, so the node serves such a dataset only after a leader's whole table. For a node the leader first passes a read barrier, and the node ignores the tables of a replaced epoch.
 A follower's table does not count, as it may lag by any amount.
 
-The refusal is `Unready`. Two more steps were needed for a reader to treat it rightly. The absence list has the whole version, or the reader would only say `stalled`. And the node asks the reader to renew its lease, since
+The refusal is `Unready`. Reading the holder monitor showed that a reader needs two more steps to treat it rightly. The absence list has the whole version, or the reader would only say `stalled`. And the node asks the reader to renew its lease, since
 a lost lease confirms a report whatever the list says, and would have given status 3 for a node that answers.
 
 **Cost.** A node that restarts during an outage of the schedulers serves no restricted dataset until the outage ends. It used to serve them at once. Public datasets are unaffected.
@@ -46,3 +49,25 @@ continue without schedulers for every cluster. A running server that is cut off 
 
 Revocations, grants and node addresses are state, not events, so they left the connection's queue. The writer sends the difference to what it last sent, before each queued message.
 That also keeps the rule that a grant precedes every reply that follows it. A difference costs one pass over the table for each connection; the whole encoding cost the same before.
+
+## Removals
+
+An agent asked about its cached versions every 10 to 20 s, and a client never did, so it read the shared files of a removed version for good.
+
+| | Why not, or why |
+|---|---|
+| Each client polls, as a mount does | 100,000 tasks would each ask every few seconds |
+| The leader sends the removed names | A client that reconnects must ask about all its versions, so each election causes a burst of calls |
+| 64 checksums of the removed digests (built) | They depend only on the catalog, so an election changes nothing. A removal makes about one in 64 of the other cached versions ask needlessly |
+
+The leader computes them at most once a second. An agent does not know the digests of its blocks, so it asks about all its versions at a change, at most every 3 s.
+
+## Left open
+
+- **Stored names without an owner.** The earlier releases did not record who published a version, so no rule can give it to the right credential. Denying all publishers would break every `cep rm` after an upgrade.
+  The credential of `cep init` keeps the right, and the others need an owner first.
+- **A shared `node.toml`.** Hosts with one private key are one principal for TLS. A secret in each data directory could bind a node ID to its first host, but any node credential can still register a node and claim copies, so
+  it would not make a hostile node harmless. It was not built. A credential for each host gives that binding today.
+- **Leases.** A reader's statement that a holder has sent bytes renews that holder's lease. It exists for a holder that reaches no scheduler, and a false one only turns status 3 into 4. A proof signed by the holder was not built.
+- **The status page and pings** have no authentication. The page listens on loopback, and has no file name of a restricted dataset. A ping avoids TLS because handshakes fill slow links.
+- **Revocations** are not signed, so those that a restore has lost stay on the nodes that know them, and must be repeated.
