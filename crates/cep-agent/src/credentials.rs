@@ -140,6 +140,8 @@ impl Credentials {
         let endpoint = Endpoint::new(&config).map_err(Error::other)?;
         let endpoint = endpoint.with_grants_of(self.own.client.endpoint());
         let credential = Credential::new(self.own.host.clone(), &config, endpoint)?;
+        // The task may have started before the schedulers have moved.
+        credential.client.add_addresses_of(&self.own.client);
         table.insert(encoded.to_vec(), (credential.clone(), Instant::now()));
         Ok(credential)
     }

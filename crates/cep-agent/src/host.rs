@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use cep_core::monitor::HolderEvidence;
 use cep_core::worker::{Positions, Stall};
 use cep_layout::{PeerId, RangeSet, RequestLayout};
 use cep_messages::share::JobName;
@@ -48,10 +49,13 @@ pub(crate) struct Group {
 }
 
 pub(crate) struct GroupStatus {
-    /// The needed positions without a holder that answers, outside the cache and within it.
-    pub unsupported: RangeSet,
-    pub unsupported_cached: RangeSet,
+    pub evidence: HolderEvidence,
+    /// The unsupported positions outside the cache.
+    pub uncached: RangeSet,
     pub stall: Stall,
+    /// The time since the receiver's last byte.
+    pub idle_time: Duration,
+    pub checked_at: Instant,
 }
 
 /// The subscriptions by their tokens.
@@ -110,6 +114,8 @@ pub(crate) struct SubscriptionState {
     pub group: Weak<Group>,
     /// The last status of any of its groups. A new group has none at first.
     pub status: Option<Arc<GroupStatus>>,
+    /// When it last began to lack bytes.
+    pub activated_at: Option<Instant>,
 }
 
 /// What all tasks share, whatever their credentials are.

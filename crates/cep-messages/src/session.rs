@@ -210,6 +210,15 @@ impl Call {
     }
 }
 
+impl CallError {
+    /// Returns the refusal of a session on a connection that has `max_count` of them.
+    pub fn from_session_limit(max_count: usize) -> Self {
+        Self::Retry(format!(
+            "the connection has the maximum of {max_count} sessions"
+        ))
+    }
+}
+
 /// The result of a successful [`Call`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {

@@ -1,6 +1,7 @@
 //! The scheduler's one port, shared by the Raft service and the session service.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     io,
     net::{Ipv6Addr, SocketAddr},
@@ -10,11 +11,13 @@ use std::{
 
 use cep_transport::tunnel::{read_tunnel_request, serve_tunnel};
 use cep_transport::{
-    Endpoint, Error, HANDSHAKE_TIMEOUT, Role, Service, is_loopback_text, resolve_local_address,
+    Connection, Endpoint, Error, HANDSHAKE_TIMEOUT, Service, is_loopback_text,
+    resolve_local_address,
 };
+use parking_lot::Mutex;
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
 };
 
 use crate::raft::RaftAcceptor;
@@ -26,12 +29,14 @@ const INITIAL_MAX_FRAME_BYTES: usize = 32 << 20;
 const MAX_CONNECTIONS: u64 = 131_072;
 /// Descriptors for files, outbound connections, the status page and overflow connections.
 const RESERVED_DESCRIPTORS: u64 = 192;
-/// Connections beyond the limit, which are served only if they belong to a replica or a node.
+/// Connections beyond the limit, which are served only if they belong to a replica or have priority.
 const OVERFLOW_CONNECTIONS: usize = 64;
-/// The overflow connections that may be in a handshake, or those of nodes.
-const NODE_OVERFLOW_CONNECTIONS: usize = OVERFLOW_CONNECTIONS / 2;
+/// Those with priority, during their handshake and while no other connection can be closed for them.
+const PRIORITY_OVERFLOW_CONNECTIONS: usize = OVERFLOW_CONNECTIONS / 2;
 /// How long an overflow connection may take to name its service, and for its handshake.
 const OVERFLOW_TIMEOUT: Duration = Duration::from_millis(500);
+/// The interval at which such a connection looks for a slot.
+const SLOT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The pause after a failed `accept`.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -57,7 +62,8 @@ pub(crate) fn bind_address(address: &str) -> io::Result<TcpListener> {
 /// Accepts connections, and passes those of the session service to `sessions`.
 ///
 /// Clients cannot exhaust the descriptors that the log and the other replicas need: beyond the
-/// limit, only replicas and nodes are served. The workers that have the slots may be waiting for a node.
+/// limit, only replicas and [`Service::PrioritySession`] are served. The workers that have the slots may be
+/// waiting for a node, and an agent stands for many of them.
 pub(crate) async fn accept_connections(
     listener: TcpListener,
     endpoint: Endpoint,
@@ -68,7 +74,8 @@ pub(crate) async fn accept_connections(
     let slots = Arc::new(Semaphore::new(connection_limit));
     let router = Arc::new(Router {
         slots: slots.clone(),
-        node_overflow_slots: Semaphore::new(NODE_OVERFLOW_CONNECTIONS),
+        priority_overflow_slots: Semaphore::new(PRIORITY_OVERFLOW_CONNECTIONS),
+        evictable: Mutex::default(),
         endpoint,
         raft,
         sessions,
@@ -113,9 +120,18 @@ async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     }
 }
 
+/// The connections without priority.
+#[derive(Default)]
+struct EvictableConnections {
+    /// The slot of each, oldest first. Dropping the sender closes the connection.
+    slots: BTreeMap<u64, (OwnedSemaphorePermit, oneshot::Sender<Infallible>)>,
+    last_id: u64,
+}
+
 struct Router {
     slots: Arc<Semaphore>,
-    node_overflow_slots: Semaphore,
+    priority_overflow_slots: Semaphore,
+    evictable: Mutex<EvictableConnections>,
     endpoint: Endpoint,
     raft: RaftAcceptor,
     sessions: Sessions,
@@ -155,7 +171,8 @@ impl Router {
         }
         let connection = Box::pin(self.endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES)).await?;
         match connection.service {
-            Service::Session => self.sessions.clone().serve(connection).await,
+            Service::Session => self.serve_until_evicted(connection, slot).await,
+            Service::PrioritySession => self.sessions.clone().serve(connection).await,
             Service::Raft => Box::pin(self.raft.serve_connection(connection)).await?,
             // A scheduler has no payload to serve.
             Service::Data => {}
@@ -163,23 +180,54 @@ impl Router {
         Ok(())
     }
 
-    /// Serves `socket` if it is a node's, and exchanges `overflow_slot` for the next regular one.
+    /// Serves `connection` until it closes, or a connection with priority takes its `slot`.
+    async fn serve_until_evicted(&self, connection: Connection, slot: OwnedSemaphorePermit) {
+        let (sender, eviction) = oneshot::channel();
+        let id = {
+            let EvictableConnections { slots, last_id } = &mut *self.evictable.lock();
+            *last_id += 1;
+            slots.insert(*last_id, (slot, sender));
+            *last_id
+        };
+        tokio::select! {
+            () = self.sessions.clone().serve(connection) => {}
+            _ = eviction => {}
+        }
+        self.evictable.lock().slots.remove(&id);
+    }
+
+    /// Returns a free slot, or that of the newest connection without priority.
+    async fn take_slot(&self) -> OwnedSemaphorePermit {
+        loop {
+            let evict = || Some(self.evictable.lock().slots.pop_last()?.1.0);
+            if let Some(slot) = self.slots.clone().try_acquire_owned().ok().or_else(evict) {
+                return slot;
+            }
+            tokio::time::sleep(SLOT_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Serves `socket` if it has priority, and exchanges `overflow_slot` for a regular one.
     async fn serve_overflow(
         &self,
         socket: TcpStream,
         overflow_slot: OwnedSemaphorePermit,
     ) -> Result<(), Error> {
-        let Ok(node_slot) = self.node_overflow_slots.try_acquire() else {
+        // Its first bytes have arrived. A refused client thus costs no handshake.
+        if !Service::PrioritySession.is_offered_on(&socket).await? {
+            return Ok(());
+        }
+        let Ok(priority_slot) = self.priority_overflow_slots.try_acquire() else {
             return Ok(());
         };
         let accept = self.endpoint.accept(socket, INITIAL_MAX_FRAME_BYTES);
         let connection = tokio::time::timeout(OVERFLOW_TIMEOUT, accept)
             .await
             .map_err(io::Error::from)??;
-        if connection.service == Service::Session && connection.identity.role == Role::Node {
+        if connection.service == Service::PrioritySession {
             let exchange_slots = async {
-                let _slot = self.slots.acquire().await;
-                drop((overflow_slot, node_slot));
+                let _slot = self.take_slot().await;
+                drop((overflow_slot, priority_slot));
                 std::future::pending().await
             };
             tokio::select! {

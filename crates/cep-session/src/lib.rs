@@ -16,8 +16,8 @@ pub use error::{Error, ErrorKind};
 pub use options::{PeerOptions, PeerSettings, WaitLimits, parse_rate};
 pub use saving::save_changes;
 pub use scheduler_client::{
-    ClusterStatus, EpochFile, LEADER_TIMEOUT, LivenessWatcher, ReplicaEntry, SchedulerClient,
-    Session, SessionEnd, SessionEvent, describe_wrong_reply, get_cluster_status,
+    ClusterStatus, DirectLinkGuard, EpochFile, LEADER_TIMEOUT, LivenessWatcher, ReplicaEntry,
+    SchedulerClient, Session, SessionEnd, SessionEvent, describe_wrong_reply, get_cluster_status,
 };
 pub use stall::wait_unless_stalled;
 pub use stopwatch::{Stopwatch, get_next_tick, round_up_to_tick};

@@ -207,7 +207,7 @@ impl Endpoint {
         socket.set_nodelay(true)?;
         match service {
             Service::Data => set_path_timeout(&socket, None)?,
-            Service::Raft | Service::Session => {
+            Service::Raft | Service::Session | Service::PrioritySession => {
                 set_keep_alive(&socket, Some(HANDSHAKE_KEEP_ALIVE))?
             }
         }

@@ -18,12 +18,29 @@ pub enum Service {
     Raft,
     /// From any role to a scheduler.
     Session,
+    /// Like `Session`, for a node, an agent or a status query. At its connection limit, a scheduler closes
+    /// a `Session` to admit it.
+    PrioritySession,
     /// Between peers of any role: ranges and proofs.
     Data,
 }
 
 impl Service {
-    pub(crate) const ALL: [Service; 3] = [Service::Raft, Service::Session, Service::Data];
+    pub(crate) const ALL: [Service; 4] = [
+        Service::Raft,
+        Service::Session,
+        Service::PrioritySession,
+        Service::Data,
+    ];
+
+    /// Returns the factor of the limits of a connection's sessions, calls and unsent messages. Those of
+    /// an agent are shared by all its tasks.
+    pub fn get_limit_factor(self) -> usize {
+        match self {
+            Service::PrioritySession => 16,
+            Service::Raft | Service::Session | Service::Data => 1,
+        }
+    }
 
     /// Waits for the first bytes on an accepted socket and returns whether they offer this service.
     ///
@@ -50,6 +67,7 @@ impl fmt::Display for Service {
         formatter.write_str(match self {
             Service::Raft => "raft",
             Service::Session => "session",
+            Service::PrioritySession => "priority-session",
             Service::Data => "data",
         })
     }

@@ -70,7 +70,12 @@ async fn only_sessions_have_a_kernel_timeout() {
 #[tokio::test]
 async fn each_service_accepts_exactly_its_roles() {
     let authority = create_authority();
-    for service in [Service::Raft, Service::Session, Service::Data] {
+    for service in [
+        Service::Raft,
+        Service::Session,
+        Service::PrioritySession,
+        Service::Data,
+    ] {
         for (client_role, server_role) in Role::ALL
             .into_iter()
             .flat_map(|client| Role::ALL.map(|server| (client, server)))
@@ -80,7 +85,7 @@ async fn each_service_accepts_exactly_its_roles() {
             let (outbound, inbound) = connect_pair(&client, &server, service).await;
             let is_permitted = match service {
                 Service::Raft => client_role == Role::Scheduler && server_role == Role::Scheduler,
-                Service::Session => server_role == Role::Scheduler,
+                Service::Session | Service::PrioritySession => server_role == Role::Scheduler,
                 Service::Data => true,
             };
             if is_permitted {

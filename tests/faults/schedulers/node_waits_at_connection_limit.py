@@ -28,7 +28,7 @@ with contextlib.ExitStack() as sockets:
         sockets.enter_context(socket.create_connection(cluster.addresses[leader].split(":")))
     time.sleep(1)
     named, text = cluster.get_leader(), cluster.run_command("status", check=False).stdout.splitlines()[0]
-    assert IS_CONTROL or cluster.get_replica_states()[leader][0] == "unreachable", "the leader is below its limit"
+    assert IS_CONTROL or "refusing clients" in cluster.read_log(leader, 1000), "the leader is below its limit"
     # Only the leader can tell the worker of this port.
     cluster.commands["holder"] += ["--listen", "0.0.0.0:7600"]
     cluster.start_server("holder")

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 
 use cep_store::cache::{measure_disk, select_default_capacity};
 use parking_lot::Mutex;
@@ -35,58 +35,68 @@ pub(super) struct CacheFile {
     pub(super) index_bytes: u64,
 }
 
+/// Work for the thread that may block on the disk.
+pub(super) enum DiskJob {
+    Write(Arc<Block>),
+    Close(Arc<File>),
+}
+
 pub(super) struct Disk {
     pub(super) directory: PathBuf,
     pub(super) capacity_bytes: u64,
     /// The oldest first.
     pub(super) files: Mutex<VecDeque<CacheFile>>,
-    unwritten: mpsc::Sender<Arc<Block>>,
+    jobs: mpsc::Sender<DiskJob>,
     pub(super) unwritten_bytes: AtomicU64,
+    /// Lives until the last read that has timed out returns.
+    pub(super) overdue_read: Mutex<Weak<()>>,
     pub(super) runtime: Handle,
 }
 
 impl Disk {
     /// Fails if the directory is unusable. The caller passes the second result to [`Cache::write_blocks`](super::Cache::write_blocks).
-    pub fn open(options: DiskOptions) -> io::Result<(Self, mpsc::Receiver<Arc<Block>>)> {
+    pub fn open(options: DiskOptions) -> io::Result<(Self, mpsc::Receiver<DiskJob>)> {
         let directory = options.directory;
         std::fs::create_dir_all(&directory)?;
         tempfile::tempfile_in(&directory)?;
         let (available_bytes, _) = measure_disk(&directory)?;
-        let (unwritten, blocks) = mpsc::channel();
+        let (jobs, receiver) = mpsc::channel();
         let disk = Self {
             capacity_bytes: (options.capacity_bytes)
                 .unwrap_or(select_default_capacity(available_bytes)),
             directory,
             files: Mutex::default(),
-            unwritten,
+            jobs,
+            overdue_read: Mutex::default(),
             unwritten_bytes: AtomicU64::new(0),
             runtime: Handle::current(),
         };
-        Ok((disk, blocks))
+        Ok((disk, receiver))
     }
 
-    /// Queues `block`, which has lost its slab, unless the disk is behind. Returns whether it has.
+    /// Queues `block`, which has lost its slab, unless the disk is behind or blocked. Returns whether it has.
     pub fn offer_block(&self, block: &Arc<Block>) -> bool {
-        let has_room = self.unwritten_bytes.load(Ordering::Relaxed) < MAX_UNWRITTEN_BYTES;
+        let has_room = self.unwritten_bytes.load(Ordering::Relaxed) < MAX_UNWRITTEN_BYTES
+            && self.overdue_read.lock().strong_count() == 0;
         if has_room {
             self.unwritten_bytes
                 .fetch_add(count_memory_bytes(block), Ordering::Relaxed);
         }
-        has_room && self.unwritten.send(block.clone()).is_ok()
+        has_room && self.jobs.send(DiskJob::Write(block.clone())).is_ok()
     }
 
-    /// Removes and returns the blocks that satisfy `predicate`, and the files that have no other.
-    pub fn remove_blocks(
-        &self,
-        predicate: impl Fn(&Arc<Block>) -> bool,
-    ) -> (Vec<Arc<Block>>, Vec<Arc<File>>) {
-        let (mut removed, mut emptied) = (Vec::new(), Vec::new());
-        self.files.lock().retain_mut(|file| {
+    /// Removes and returns the blocks that satisfy `predicate`. The files that have no other are closed
+    /// in the background, since that can block.
+    pub fn remove_blocks(&self, predicate: impl Fn(&Arc<Block>) -> bool) -> Vec<Arc<Block>> {
+        let (mut removed, mut files) = (Vec::new(), self.files.lock());
+        for mut file in std::mem::take(&mut *files) {
             removed.extend(file.blocks.extract_if(.., |block| predicate(block)));
-            emptied.extend(file.blocks.is_empty().then(|| file.file.clone()));
-            !file.blocks.is_empty()
-        });
-        (removed, emptied)
+            match file.blocks.is_empty() {
+                true => _ = self.jobs.send(DiskJob::Close(file.file)),
+                false => files.push_back(file),
+            }
+        }
+        removed
     }
 
     pub(super) fn get_file_bytes(&self) -> u64 {

@@ -228,16 +228,11 @@ impl Cache {
 
     pub fn remove_blocks(&self, predicate: impl Fn(&Arc<Block>) -> bool) {
         let mut state = self.state.lock();
-        let (stored, _files) = (self
-            .disk
-            .as_ref()
-            .map(|disk| disk.remove_blocks(&predicate)))
-        .unwrap_or_default();
+        let stored =
+            (self.disk.as_ref()).map_or_else(Vec::new, |disk| disk.remove_blocks(&predicate));
         stored.iter().for_each(|block| state.forget_block(block));
         state.slabs.evict_blocks(predicate);
         state.forget_evicted(None);
-        // Closing the files can take a while.
-        drop(state);
     }
 }
 

@@ -10,7 +10,7 @@ use cep_store::cache::measure_disk;
 use parking_lot::Mutex;
 
 use super::block::StoredBlock;
-use super::disk::{CacheFile, Disk, count_memory_bytes};
+use super::disk::{CacheFile, Disk, DiskJob, count_memory_bytes};
 use super::{Block, Cache, Storage};
 
 /// The memory for the index of the files, as a fraction of the cache in memory.
@@ -23,20 +23,27 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Cache {
-    /// Writes the evicted `blocks` until the cache is dropped. Blocks.
-    pub(super) fn write_blocks(cache: &Weak<Self>, blocks: &mpsc::Receiver<Arc<Block>>) {
+    /// Executes `jobs` until the cache is dropped. Blocks.
+    pub(super) fn write_blocks(cache: &Weak<Self>, jobs: &mpsc::Receiver<DiskJob>) {
         let mut is_failing = false;
         loop {
-            let block = blocks.recv_timeout(SPACE_CHECK_INTERVAL);
+            let job = jobs.recv_timeout(SPACE_CHECK_INTERVAL);
             let Some((cache, disk)) = cache
                 .upgrade()
                 .and_then(|cache| Some((cache.clone(), cache.disk.clone()?)))
             else {
                 return;
             };
-            let Ok(block) = block else {
-                cache.drop_files(&disk, 0);
-                continue;
+            let block = match job {
+                Ok(DiskJob::Write(block)) => block,
+                Ok(DiskJob::Close(file)) => {
+                    drop(file);
+                    continue;
+                }
+                Err(_) => {
+                    cache.drop_files(&disk, 0);
+                    continue;
+                }
             };
             let result = cache.write_block(&disk, &block);
             cache.state.lock().forget_block(&block);
@@ -141,7 +148,10 @@ impl Cache {
             stored.length,
         );
         let (sender, result) = mpsc::sync_channel(1);
+        let read_token = Arc::new(());
+        let running_read = Arc::downgrade(&read_token);
         disk.runtime.spawn_blocking(move || {
+            let _read_token = read_token;
             let mut payload = vec![0; length];
             sender.send(file.read_exact_at(&mut payload, offset).map(|()| payload))
         });
@@ -163,6 +173,7 @@ impl Cache {
                     "emptying the cache in {:?}: a read has lasted {READ_TIMEOUT:?}",
                     disk.directory
                 );
+                *disk.overdue_read.lock() = running_read;
                 self.remove_blocks(|block| block.get_content().is_none());
                 return None;
             }

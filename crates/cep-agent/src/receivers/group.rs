@@ -227,6 +227,9 @@ impl GroupReceiver {
             deferred: RangeSet::new(),
         };
         receiver.update_demand();
+        // It may be replaced before its first periodic check.
+        (receiver.attachment.receiver).update(Worker::request_check);
+        receiver.update_status();
         let _ = (receiver.group.receiver).set(Arc::downgrade(&receiver.attachment.receiver));
         Some(receiver)
     }
@@ -359,13 +362,18 @@ impl GroupReceiver {
     fn update_status(&self) {
         let receiver = &self.attachment.receiver;
         if self.is_active {
-            let describe = |worker: &Worker| GroupStatus {
-                unsupported: worker.get_unsupported(),
-                unsupported_cached: worker.get_unsupported_cached(),
-                stall: worker.describe_stall(),
+            let describe = |worker: &Worker| {
+                Some(Arc::new(GroupStatus {
+                    evidence: worker.get_holder_evidence()?,
+                    uncached: worker.get_unsupported(),
+                    stall: worker.describe_stall(),
+                    idle_time: worker.get_idle_time(),
+                    checked_at: Instant::now(),
+                }))
             };
-            let status = Arc::new(receiver.inspect(describe));
-            (self.group.list_tasks().iter()).for_each(|task| task.set_status(status.clone()));
+            if let Some(status) = receiver.inspect(describe) {
+                (self.group.list_tasks().iter()).for_each(|task| task.set_status(status.clone()));
+            }
         } else if !self.is_relay || receiver.get_idle_duration() >= RELAY_TIMEOUT {
             self.group.retire_if_idle();
         }

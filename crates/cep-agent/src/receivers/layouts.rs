@@ -6,9 +6,7 @@ use std::sync::Arc;
 use cep_core::requests::check_selection_size;
 use cep_layout::{CellId, RangeSet, RequestLayout, Selection};
 
-/// Two requests share a receiver if this share of the smaller one is also in the other.
-const MIN_OVERLAP_SHARE: f64 = 0.02;
-/// The number of common cells from which that is estimated.
+/// The number of common cells from which the overlap of two requests is estimated.
 const SAMPLED_CELL_COUNT: u64 = 16;
 /// A union may be this many times as large as its parts in their encoding, plus a constant. That of
 /// unrelated strides lists each run, and would slow down the planner.
@@ -40,8 +38,8 @@ impl Footprint {
             })
     }
 
-    /// Returns whether the two have enough common bytes for one receiver.
-    pub fn overlaps(&self, other: &Self) -> bool {
+    /// Returns whether at least `min_share` of the smaller of the two is also in the other.
+    pub fn overlaps(&self, other: &Self, min_share: f64) -> bool {
         if !self.has_version(other) {
             return false;
         }
@@ -59,8 +57,7 @@ impl Footprint {
             .layout
             .requested_bytes()
             .min(other.layout.requested_bytes());
-        sampled_bytes > 0
-            && (sampled_bytes * step) as f64 >= MIN_OVERLAP_SHARE * smaller_bytes as f64
+        sampled_bytes > 0 && (sampled_bytes * step) as f64 >= min_share * smaller_bytes as f64
     }
 
     fn count_common_bytes(&self, other: &Self, cell: CellId) -> u64 {

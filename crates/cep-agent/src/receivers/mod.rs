@@ -4,6 +4,9 @@
 //! a byte is pulled once. Similar tasks that start together share one because the leader's work, and the
 //! number of connections, grow with the receivers.
 //!
+//! A receiver pulls its union in no order of tasks, so each may wait for all of it. A task therefore shares
+//! none with much larger or much later work; see [`can_share_receiver`].
+//!
 //! The first task of a group does not wait. A later one joins if the receiver covers it, and otherwise the
 //! group is replaced. That loses its assignments, so each replacement collects tasks for twice as long as
 //! the last, unless the receiver runs out of work.
@@ -33,6 +36,14 @@ const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// Beyond this many groups of similar tasks that are younger than the duration, a task joins one of them.
 const MAX_RECENT_GROUP_COUNT: usize = 2;
 const RECENT_GROUP_DURATION: Duration = Duration::from_secs(10);
+/// Tasks that start this far apart never add to each other's wait.
+const MAX_START_DIFFERENCE: Duration = Duration::from_secs(30);
+/// Two requests share a receiver if this share of the smaller one is also in the other.
+const MIN_OVERLAP_SHARE: f64 = 0.02;
+/// The same for requests of different jobs, which then get only one job's share of each source.
+const MIN_FOREIGN_OVERLAP_SHARE: f64 = 0.5;
+/// Dissimilar tasks share a receiver only if their sizes differ by at most this factor.
+const MAX_SIZE_RATIO: u64 = 8;
 /// The limit of the groups that only relay. The leader has a session for each.
 const MAX_IDLE_GROUP_COUNT: usize = 32;
 
@@ -176,8 +187,17 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
     let mut ungrouped = Vec::new();
     for task in tasks.into_iter().filter(|task| task.is_active()) {
         let footprint = get_footprint(&task);
-        let can_join =
-            |group: &&Arc<Group>| group.is_intact() && group.footprint.covers(&footprint);
+        // A task adds no pull to a group that covers it, whenever it starts.
+        let can_join = |group: &&Arc<Group>| {
+            let mut members = running
+                .iter()
+                .filter(|(other, _)| Arc::ptr_eq(other, group));
+            group.is_intact()
+                && members.all(|(_, oldest)| {
+                    are_comparable((oldest, &group.footprint), (&task, &footprint))
+                })
+                && group.footprint.covers(&footprint)
+        };
         if task.is_monitor() {
             plan.clusters.push(Cluster::new(task, Duration::ZERO));
             continue;
@@ -190,9 +210,9 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
         {
             continue;
         }
-        let overlapping = running
-            .iter()
-            .filter(|(group, _)| group.footprint.overlaps(&footprint));
+        let overlapping = running.iter().filter(|(group, oldest)| {
+            can_share_receiver((oldest, &group.footprint), (&task, &footprint))
+        });
         let mut replaced = Vec::from_iter(overlapping.map(|(group, _)| *group));
         let recent = running.iter().filter(|(_, oldest)| {
             now < oldest.started_at + RECENT_GROUP_DURATION && are_similar(oldest, &task)
@@ -226,7 +246,9 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
     ungrouped.sort_by_key(|cluster| cluster.footprint.cells.bounds().map(|cells| cells.start));
     let mut merged = Vec::new();
     while let Some(first) = ungrouped.first().map(|cluster| cluster.tasks[0].clone()) {
-        let similar = ungrouped.extract_if(.., |cluster| are_similar(&cluster.tasks[0], &first));
+        let similar = ungrouped.extract_if(.., |cluster| {
+            are_similar(&cluster.tasks[0], &first) && start_together(&cluster.tasks[0], &first)
+        });
         for cluster in unite_clusters(similar.collect()) {
             merge_overlapping(&mut merged, cluster);
         }
@@ -250,7 +272,40 @@ fn are_similar(left: &Subscription, right: &Subscription) -> bool {
         && classify(left) == classify(right)
 }
 
+/// The oldest task of a group or a cluster, and the selection of all its tasks.
+type Member<'a> = (&'a Subscription, &'a Footprint);
+
+/// Returns whether neither of the two would wait much longer for one receiver than for its own.
+fn are_comparable((left, left_footprint): Member, (right, right_footprint): Member) -> bool {
+    let sizes = [left_footprint, right_footprint].map(|it| it.layout.requested_bytes());
+    are_similar(left, right)
+        || left.is_stream() == right.is_stream()
+            && sizes[0].max(sizes[1]) / MAX_SIZE_RATIO <= sizes[0].min(sizes[1])
+}
+
+fn start_together(left: &Subscription, right: &Subscription) -> bool {
+    left.started_at.max(right.started_at)
+        < left.started_at.min(right.started_at) + MAX_START_DIFFERENCE
+}
+
+/// Returns whether the two get one receiver for their union. With two, the bytes that one has cached are
+/// not pulled by the other.
+fn can_share_receiver(left: Member, right: Member) -> bool {
+    let min_share = match left.0.job == right.0.job {
+        true => MIN_OVERLAP_SHARE,
+        false => MIN_FOREIGN_OVERLAP_SHARE,
+    };
+    start_together(left.0, right.0)
+        && are_comparable(left, right)
+        && left.1.overlaps(right.1, min_share)
+}
+
 impl Cluster {
+    fn get_member(&self) -> Member<'_> {
+        let oldest = self.tasks.iter().min_by_key(|task| task.started_at);
+        (oldest.expect("a cluster has a task"), &self.footprint)
+    }
+
     fn new(task: Arc<Subscription>, delay: Duration) -> Self {
         Self {
             footprint: get_footprint(&task),
@@ -289,7 +344,7 @@ fn unite_clusters(mut clusters: Vec<Cluster>) -> Vec<Cluster> {
 /// Adds `added` to `clusters`, together with those that it overlaps.
 fn merge_overlapping(clusters: &mut Vec<Cluster>, mut added: Cluster) {
     clusters.retain_mut(|other| {
-        let union = (other.footprint.overlaps(&added.footprint))
+        let union = can_share_receiver(other.get_member(), added.get_member())
             .then(|| Footprint::unite(&[&other.footprint, &added.footprint]));
         let Some(union) = union.flatten() else {
             return true;

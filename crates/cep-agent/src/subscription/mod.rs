@@ -11,9 +11,10 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use cep_core::monitor::HolderEvidence;
 use cep_core::worker::{Positions, Stall, StallReason};
 use cep_layout::RangeSet;
-use cep_peer::internal::agent_protocol::{DemandChange, Status, Subscribe, Support};
+use cep_peer::internal::agent_protocol::{DemandChange, Status, Subscribe};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
 use cep_session::run_blocking;
 use cep_transport::{Error, RateLimiter};
@@ -220,9 +221,12 @@ impl Subscription {
     fn add_needed(self: &Arc<Self>, needed: &RangeSet) -> bool {
         // Under one lock: a group drops a task as soon as it lacks nothing.
         let was_active = {
-            let missing = &mut self.state.lock().queue.missing;
-            let was_active = !missing.is_empty();
-            missing.extend(needed.iter());
+            let mut state = self.state.lock();
+            let was_active = !state.queue.missing.is_empty();
+            if !was_active {
+                (state.status, state.activated_at) = (None, Some(Instant::now()));
+            }
+            state.queue.missing.extend(needed.iter());
             was_active
         };
         for (segment, range) in needed.iter().flat_map(|range| self.positions.split(range)) {
@@ -356,25 +360,46 @@ impl Subscription {
 
     fn get_status(&self, token: u128) -> Status {
         let (is_monitor, state) = (self.is_monitor(), self.state.lock());
-        let (group, status) = (state.group.upgrade(), &state.status);
-        let lacks_any = |positions: &RangeSet| {
+        let (reason, nodes) = (StallReason::Queued, Vec::new());
+        let mut status = Status {
+            token,
+            evidence: HolderEvidence::default(),
+            uncached: RangeSet::new(),
+            stall: Stall { reason, nodes },
+            receiver: state.group.upgrade().map(|group| group.peer),
+            idle_time: None,
+        };
+        if state.queue.missing.is_empty() {
+            return status;
+        }
+        let Some(group) = &state.status else {
+            status.evidence.silence = state.activated_at.map_or(Duration::ZERO, |it| it.elapsed());
+            return status;
+        };
+        let select_missing = |positions: &RangeSet| -> RangeSet {
             let clip = |range| cep_core::worker::clip_positions(&state.queue.missing, range);
             let missing = positions.iter().flat_map(clip);
-            let mut parts = missing.flat_map(|range| self.positions.split(range));
-            parts.any(|(segment, range)| self.positions.has_selected_leaf(segment, &range))
+            let parts = missing.flat_map(|range| self.positions.split(range));
+            let selected =
+                parts.filter(|(segment, range)| self.positions.has_selected_leaf(*segment, range));
+            selected.map(|(_, range)| range).collect()
         };
-        let support = match status {
-            Some(status) if lacks_any(&status.unsupported) => Support::None,
+        let age = group.checked_at.elapsed();
+        status.uncached = select_missing(&group.uncached);
+        status.evidence = HolderEvidence {
+            silence: group.evidence.silence + age,
             // The reads that a monitor watches get the cached bytes.
-            Some(status) if !is_monitor && lacks_any(&status.unsupported_cached) => Support::Cache,
-            _ => Support::Holders,
+            unsupported: match is_monitor {
+                true => status.uncached.clone(),
+                false => select_missing(&group.evidence.unsupported),
+            },
+            unsupported_age: group.evidence.unsupported_age + age,
+            overdue_nodes: group.evidence.overdue_nodes.clone(),
         };
-        let (reason, nodes) = (StallReason::Queued, Vec::new());
-        Status {
-            token,
-            support,
-            stall: (status.as_ref()).map_or(Stall { reason, nodes }, |status| status.stall.clone()),
-            receiver: group.map(|group| group.peer),
+        if group.stall.reason != StallReason::NoSource || !status.uncached.is_empty() {
+            status.stall = group.stall.clone();
         }
+        status.idle_time = Some(group.idle_time + age);
+        status
     }
 }

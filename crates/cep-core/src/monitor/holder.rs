@@ -18,6 +18,8 @@ pub(super) struct AbsenceList {
     pub valid_at: Option<Duration>,
     /// The same for a list from a replica, of which a failure of this process's path says nothing.
     pub forwarded_at: Option<Duration>,
+    /// The later of the two, whatever has happened since.
+    pub listed_at: Duration,
     /// Whether the revision has changed, or a pull was refused, since the last request.
     pub has_changed: bool,
     requested_at: Option<Duration>,
@@ -30,6 +32,10 @@ pub(super) struct AbsenceList {
 pub(super) struct HolderState {
     /// Its last reply to this process.
     pub heard_at: Option<Duration>,
+    /// The last of those that no other process at its address can have sent.
+    pub identified_at: Option<Duration>,
+    /// Its last verified block or refusal.
+    pub served_at: Option<Duration>,
     /// Its last heartbeat or reply shows that it runs until this time.
     pub alive_until: Duration,
     /// The real time of the last [`Self::share_trust`], and the earliest end of trust since its last gap.
@@ -50,7 +56,7 @@ pub(super) struct HolderState {
     /// When a ping last found another node at its address, and that node.
     pub successor: Option<(Duration, NodeId)>,
     pub tested_at: Option<Duration>,
-    /// The latest end of its lease according to any replica or reply.
+    /// The latest end of its lease according to any replica or reply, in real time.
     pub leased_until: Duration,
     /// The real time of the last query that has found that lease expired.
     expired_at: Option<Duration>,
@@ -81,10 +87,15 @@ impl HolderState {
         }
         self.has_path_timeout = false;
         (self.heard_at, self.alive_until) = (Some(time), time + SUSPICION_TIMEOUT);
-        (self.leased_until, self.expired_at) = (time + UNAVAILABLE_THRESHOLD, None);
         if is_answer && (is_strong || !self.has_failed) {
             (self.has_failed, self.pending_since) = (false, self.has_pending_pulls.then_some(time));
         }
+    }
+
+    /// Records a reply that shows the holder's ID.
+    pub fn renew_lease(&mut self, time: Duration, now: Duration) {
+        self.identified_at = Some(time);
+        (self.leased_until, self.expired_at) = (now + UNAVAILABLE_THRESHOLD, None);
     }
 
     /// It may return with other bytes, so its lists are requested again.
@@ -96,13 +107,15 @@ impl HolderState {
         }
     }
 
-    /// Records a replica's `answer` to the query of the real time `sent_at`.
+    /// Records a replica's `answer` to the query of the real time `sent_at`. If the monitor `has_resumed` within
+    /// the last query interval, another replica may have yet to report a renewal from the pause.
     pub fn add_liveness(
         &mut self,
         time: Duration,
         now: Duration,
         sent_at: Duration,
         answer: &LateNode,
+        has_resumed: bool,
     ) {
         if let Some(age) = answer.heartbeat_age {
             let until = (time + SUSPICION_TIMEOUT).saturating_sub(age + (now - sent_at));
@@ -112,9 +125,12 @@ impl HolderState {
             .renewal_age
             .filter(|&age| age < UNAVAILABLE_THRESHOLD)
         {
-            self.leased_until = self.leased_until.max(time + UNAVAILABLE_THRESHOLD - age);
+            self.leased_until = self.leased_until.max(now + UNAVAILABLE_THRESHOLD - age);
             self.expired_at = None;
-        } else if answer.is_expired && time >= self.leased_until {
+        } else if answer.is_expired
+            && now >= self.leased_until
+            && (!has_resumed || self.leased_until.is_zero() || self.expired_at.is_some())
+        {
             self.expired_at = self.expired_at.max(Some(sent_at));
         }
     }

@@ -13,6 +13,9 @@ use super::holder::HolderState;
 use super::timeouts::*;
 use crate::running_clock::RunningClock;
 
+/// The first running time. Evidence that is taken over from an agent can be older than the monitor.
+const CLOCK_START: Duration = UNAVAILABLE_THRESHOLD;
+
 /// What the driver must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum MonitorAction {
@@ -59,6 +62,8 @@ pub struct HolderMonitor {
     /// The running time of the last event.
     pub(super) time: Duration,
     pub(super) holders: FxHashMap<NodeId, HolderState>,
+    /// The running time at the end of the last pause or idle time.
+    resumed_at: Option<Duration>,
     /// The keys of `holders` in the order of their addition.
     watched_nodes: Vec<NodeId>,
     /// Those whose heartbeats a replica has found overdue since the last query, each with whether its
@@ -117,6 +122,14 @@ impl HolderMonitor {
 
     /// Bytes have arrived from `node`. Those of an idle connection answer no pull of another.
     pub fn handle_reply(&mut self, now: Duration, node: NodeId, reply: Reply) {
+        self.handle_unidentified_reply(now, node, reply);
+        let (holder, time) = self.get_holder(now, node);
+        holder.renew_lease(time, now);
+    }
+
+    /// Like [`Self::handle_reply`], for bytes that any process at the address of `node` may have sent, such
+    /// as a handshake. They renew no lease.
+    pub fn handle_unidentified_reply(&mut self, now: Duration, node: NodeId, reply: Reply) {
         let (holder, time) = self.get_holder(now, node);
         holder.has_pending_pulls = reply.has_pending_pulls;
         let is_answer = reply.oldest_pull_at.is_some() || !reply.has_pending_pulls;
@@ -124,17 +137,28 @@ impl HolderMonitor {
         holder.add_reply(time, is_answer, !is_prompt);
     }
 
-    /// Some leaves from `node` have passed their proof, or it has refused its pulls.
+    /// Some leaves from `node` have passed their proof, or it has refused all pulls of a connection.
     pub fn handle_complete_response(&mut self, now: Duration, node: NodeId) {
+        self.handle_unidentified_refusal(now, node);
+        let (holder, time) = self.get_holder(now, node);
+        holder.renew_lease(time, now);
+        holder.served_at = Some(time);
+    }
+
+    /// The process at the address of `node` has refused all pulls, without showing its ID.
+    pub fn handle_unidentified_refusal(&mut self, now: Duration, node: NodeId) {
         let (holder, time) = self.get_holder(now, node);
         holder.add_reply(time, true, true);
     }
 
-    /// `node` has refused some leaves of `version`. Its response is complete, so the path has dropped nothing.
+    /// `node` has refused some leaves of `version`. Its response is complete but small, so it is strong evidence
+    /// only if no other pull is pending, whose response the path may have dropped. Call [`Self::handle_reply`] first.
     pub fn handle_negative_reply(&mut self, now: Duration, node: NodeId, version: VersionId) {
         let (holder, time) = self.get_holder(now, node);
-        holder.add_reply(time, true, true);
         holder.get_list(time, version).has_changed = true;
+        if !holder.has_pending_pulls {
+            self.handle_complete_response(now, node);
+        }
     }
 
     /// A connection to `node` that owed a reply has failed, or a block has failed its proof.
@@ -178,6 +202,7 @@ impl HolderMonitor {
             !holder.has_pending_pulls,
             round_trip >= PROMPT_REPLY_LIMIT,
         );
+        holder.renew_lease(time, now);
         holder.set_revision(reply.absence_revision);
     }
 
@@ -194,6 +219,7 @@ impl HolderMonitor {
         let list = holder.get_list(time, version);
         if list.valid_at.max(list.forwarded_at) <= Some(requested_at) {
             (list.valid_at, list.is_pending) = (Some(requested_at), false);
+            list.listed_at = requested_at;
             if *list.absences != absences {
                 // The last test may have asked for leaves that the holder has now listed.
                 (list.absences, holder.tested_at) = (absences.into(), None);
@@ -210,10 +236,11 @@ impl HolderMonitor {
             renewal_age: Some(reply.heartbeat_age),
             is_expired: false,
         };
+        let has_resumed = is_recent(self.resumed_at, time, QUERY_INTERVAL);
         for node in self.watched_nodes.iter().take(reply.watched_count) {
             let holder = self.holders.get_mut(node).expect("it is watched");
             let answer = late_nodes.get(node).unwrap_or(&timely);
-            holder.add_liveness(time, now, reply.sent_at.min(now), answer);
+            holder.add_liveness(time, now, reply.sent_at.min(now), answer, has_resumed);
         }
         for (node, late) in late_nodes {
             *self.late_nodes.entry(node).or_default() |=
@@ -231,6 +258,7 @@ impl HolderMonitor {
             if list.valid_at.max(list.forwarded_at) < requested_at {
                 (list.absences, list.forwarded_at, list.has_changed) =
                     (forwarded.absences.clone().into(), requested_at, false);
+                list.listed_at = forwarded.requested_at;
             }
         }
     }
@@ -259,7 +287,7 @@ impl HolderMonitor {
             self.late_nodes.clear();
         }
         let is_heard = |node: &NodeId| {
-            (self.holders.get(node)).is_some_and(|holder| holder.heard_at > self.queried_at)
+            (self.holders.get(node)).is_some_and(|holder| holder.identified_at > self.queried_at)
         };
         let heard = self.late_nodes.iter().filter(|(node, _)| is_heard(node));
         if is_recent(self.queried_at, self.time, QUERY_INTERVAL)
@@ -281,7 +309,11 @@ impl HolderMonitor {
     }
 
     pub(super) fn advance_clock(&mut self, now: Duration) -> Duration {
-        self.time = self.clock.advance(now, CHECK_INTERVAL);
+        let resumed_at = self.clock.resumed_at;
+        self.time = CLOCK_START + self.clock.advance(now, CHECK_INTERVAL);
+        if self.clock.resumed_at != resumed_at {
+            self.resumed_at = Some(self.time);
+        }
         self.time
     }
 

@@ -5,6 +5,7 @@
 //! it lacks and derives a [`Verdict`]. The monitor has no timer, so an idle process sends nothing.
 
 mod block_list;
+mod handover;
 mod holder;
 mod holder_monitor;
 #[cfg(test)]
@@ -14,6 +15,7 @@ mod watch;
 
 pub use block_list::BlockList;
 pub(crate) use block_list::collect_test_blocks;
+pub use handover::{Handover, HolderEvidence, InheritedEvidence};
 pub use holder_monitor::{HolderMonitor, MonitorAction, Reply, TestPull};
 pub use timeouts::{
     ACKNOWLEDGEMENT_TIMEOUT, CHECK_INTERVAL, QUERY_INTERVAL, SUSPICION_TIMEOUT,

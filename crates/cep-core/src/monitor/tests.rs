@@ -10,6 +10,9 @@ use cep_messages::liveness::{LivenessQuery, NodeHeartbeat};
 use cep_messages::pull::{Absence, Absences, MAX_TEST_LEAF_COUNT, ProbeReply};
 
 use super::*;
+
+mod handover;
+
 use crate::heartbeats::HeartbeatTable;
 
 const NODE: NodeId = NodeId(7);
@@ -143,6 +146,28 @@ impl Reader {
         self.monitor.handle_reply(self.now, NODE, reply);
     }
 
+    /// Takes over from an agent for which the holder has been suspect for `duration`.
+    fn inherit_failure(&mut self, duration: Duration) {
+        let mut handover = Handover::new(Duration::ZERO, Duration::ZERO);
+        let evidence = HolderEvidence {
+            silence: SUSPICION_TIMEOUT,
+            unsupported: self.blocks.get_positions(),
+            overdue_nodes: vec![NODE],
+            ..HolderEvidence::default()
+        };
+        for time in [Duration::ZERO, duration] {
+            handover.add_evidence(time, evidence.clone(), true);
+        }
+        (self.watch).inherit_evidence(self.now, handover.get_evidence(duration));
+    }
+
+    /// Takes over from an agent that has had no evidence of any holder for `silence_s`.
+    fn inherit_silence(&mut self, silence_s: u64) {
+        let handover = Handover::new(Duration::ZERO, Duration::ZERO);
+        let evidence = handover.get_evidence(Duration::from_secs(silence_s));
+        self.watch.inherit_evidence(self.now, evidence);
+    }
+
     fn refuse_segment(&mut self, reason: Absence) {
         self.absences = Some(Absences {
             segments: [(reason, (3..4).into())].into(),
@@ -226,7 +251,6 @@ fn reply_from_before_an_idle_time_renews_no_lease() {
 }
 
 #[test]
-#[ignore = "a known issue: the monitor's clock, and so the lease, stops while the monitor is idle"]
 fn lease_from_before_an_idle_time_delays_no_confirmation() {
     for has_earlier_reply in [false, true] {
         let mut reader = Reader::new(&[false]);
@@ -238,7 +262,7 @@ fn lease_from_before_an_idle_time_delays_no_confirmation() {
             reader.now += Duration::from_secs(1);
             reader.replicas[0].0.handle_tick(reader.now);
         }
-        reader.watch.add_credit(reader.now, SUSPICION_TIMEOUT);
+        reader.inherit_failure(Duration::from_secs(2));
         assert!(!reader.run(13).reported.is_empty());
         assert!(reader.run(4).is_lost, "{has_earlier_reply}");
     }
@@ -463,4 +487,59 @@ fn path_timeout_causes_one_ping_of_each_needed_holder() {
     reader.monitor.handle_path_timeout(reader.now, None);
     reader.run(60);
     assert!(matches!(reader.requests[..], [MonitorAction::Ping { .. }]));
+}
+
+#[test]
+fn unidentified_replies_renew_no_lease() {
+    let mut reader = Reader::new(&[false]);
+    reader.monitor.handle_error(Duration::ZERO, NODE);
+    for _ in 0..5 {
+        reader.run(5);
+        let reply = Reply {
+            oldest_pull_at: Some(reader.now),
+            has_pending_pulls: true,
+        };
+        (reader.monitor).handle_unidentified_reply(reader.now, NODE, reply);
+    }
+    assert!(reader.run(1).is_lost);
+}
+
+#[test]
+fn first_replica_to_answer_after_a_pause_confirms_no_loss() {
+    let mut reader = Reader::new(&[false, true]);
+    reader.monitor.handle_error(Duration::ZERO, NODE);
+    assert!(!reader.run(30).reported.is_empty());
+    reader.now += Duration::from_secs(60);
+    let mut renewing_replica = reader.replicas.pop().unwrap();
+    assert!(!reader.run_for(QUERY_INTERVAL - CHECK_INTERVAL).is_lost);
+    renewing_replica.0.handle_tick(reader.now);
+    reader.replicas.push(renewing_replica);
+    assert!(!reader.run(10).is_lost);
+}
+
+#[test]
+fn list_from_before_a_request_says_nothing_about_its_segments() {
+    let mut reader = Reader::new(&[false]);
+    reader.refuse_segment(Absence::NotHeld);
+    reader.run(1);
+    // The holder publishes the segment, and fails.
+    (reader.answers_pings, reader.absences) = (false, None);
+    reader.watch = reader.blocks.create_watch(VERSION, reader.now);
+    reader.watch.set_address(NODE, ADDRESS);
+    assert_eq!(reader.run(18).reported, []);
+    let expected = [(
+        UnavailableReason::Unreachable,
+        reader.blocks.get_positions(),
+    )];
+    assert_eq!(reader.run(3).reported, expected);
+}
+
+#[test]
+fn refusal_of_a_test_withdraws_no_report_while_another_pull_is_overdue() {
+    let mut reader = Reader::new(&[true]);
+    reader.monitor.handle_attempt(Duration::ZERO, NODE);
+    assert_ne!(reader.run(21).reported, []);
+    reader.send_reply(Some(0), true);
+    (reader.monitor).handle_negative_reply(reader.now, NODE, VERSION);
+    assert_ne!(reader.run(1).reported, []);
 }

@@ -9,6 +9,13 @@ pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) const REPORT_DELAY: Duration = Duration::from_secs(12);
 /// The time from the failure of a range's last holder to its report, and the length of a lease.
 pub const UNAVAILABLE_THRESHOLD: Duration = SUSPICION_TIMEOUT.saturating_add(REPORT_DELAY);
+/// A task watches a range by itself once its agent has found that unsupported for this long.
+pub(super) const HANDOVER_DELAY: Duration = Duration::from_secs(6);
+/// The time from the earliest failure that an agent can have missed to its report by a task.
+pub(super) const INHERITED_REPORT_DEADLINE: Duration = Duration::from_secs(27);
+/// A holder that was already failing when a watch started is suspect within this time.
+pub(super) const INHERITED_FAILURE_TIMEOUT: Duration =
+    SUSPICION_TIMEOUT.saturating_add(PROMPT_REPLY_LIMIT);
 /// The interval of liveness queries.
 pub const QUERY_INTERVAL: Duration = Duration::from_secs(3);
 /// The shortest interval of the requests for one list of absences.

@@ -10,13 +10,13 @@ use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
 use cep_messages::dispatch::ThrottledSource;
 use cep_messages::pull::{Absence, Absences};
 
+use super::handover::{HolderEvidence, InheritedEvidence};
 use super::holder::AbsenceList;
 use super::holder_monitor::{HolderMonitor, MonitorAction, TestPull};
 use super::timeouts::*;
 
-/// Whatever the credit, a holder that has just become suspect gets this long to answer a ping. Without
-/// schedulers, that happens to every holder that has had no pull.
-const MIN_CREDITED_DELAY: Duration = Duration::from_millis(1500);
+/// However old the inherited evidence is, a holder gets this long to answer a ping.
+const MIN_INHERITED_DELAY: Duration = Duration::from_millis(1500);
 
 /// Numbers the leaves that a reader needs. Those numbers are the *positions* of a watch.
 pub trait LeafMap {
@@ -71,6 +71,10 @@ pub struct Verdict {
 struct WatchedHolder {
     address: Option<SocketAddr>,
     positions: RangeSet,
+    /// Those of `positions` about which its last list says nothing, since that is older than `added_at`,
+    /// the real time from which the reader has needed them. The holder may have got them in between.
+    added: RangeSet,
+    added_at: Option<Duration>,
     /// Its last list, its own positions in that by reason, and their union.
     list: Arc<Absences>,
     absences: BTreeMap<Absence, RangeSet>,
@@ -86,6 +90,7 @@ struct WatchedHolder {
     is_silent: bool,
     is_suspect: bool,
     is_failing: bool,
+    is_overdue: bool,
     is_queued: bool,
     /// Whether no catalog has named it. It has the address of a holder, whose files it may have published.
     is_presumed: bool,
@@ -99,28 +104,39 @@ impl WatchedHolder {
         self.positions.intersect(positions).subtract(&self.absent)
     }
 
+    /// Returns whether `list` names `added` positions, and so must be requested again.
     fn update_absences(
         &mut self,
         now: Duration,
         leaves: &impl LeafMap,
         list: Option<&AbsenceList>,
         withdrawn: RangeSet,
-    ) {
+    ) -> bool {
         if !withdrawn.subtract(&self.withdrawn).is_empty() {
             self.withdrawn_at = Some(now);
         }
         let is_stale = list.and_then(|list| list.valid_at) < self.withdrawn_at;
         let unlisted = RangeSet::from_iter(withdrawn.iter().filter(|_| is_stale));
         let new_list = list.filter(|list| !Arc::ptr_eq(&list.absences, &self.list));
-        if new_list.is_some() || unlisted != self.unlisted {
+        let is_covered = !self.added.is_empty() && list.map(|list| list.listed_at) >= self.added_at;
+        if is_covered {
+            self.added = RangeSet::new();
+        }
+        let mut is_outdated = false;
+        if new_list.is_some() || is_covered || unlisted != self.unlisted {
             new_list.inspect(|list| self.list = list.absences.clone());
             self.absences = leaves.locate_absences(&self.list);
+            for set in self.absences.values_mut() {
+                is_outdated |= set.intersects(&self.added);
+                *set = set.subtract(&self.added);
+            }
             let unready = self.absences.entry(Absence::Unready).or_default();
             *unready = unready.union(&unlisted);
             (self.absences.values_mut()).for_each(|set| *set = set.intersect(&self.positions));
             self.absent = self.iter_absent(|_| true).collect();
         }
         (self.withdrawn, self.unlisted) = (withdrawn, unlisted);
+        is_outdated
     }
 
     fn iter_absent(&self, predicate: impl Fn(Absence) -> bool) -> impl Iterator<Item = Range<u64>> {
@@ -145,8 +161,14 @@ pub struct AvailabilityWatch {
     /// The unsupported and the `recovered` positions, by the running time of their report, in
     /// ascending order.
     report_times: Vec<(Duration, RangeSet)>,
-    /// For how long positions may have been unsupported before the first update.
-    credit: Duration,
+    /// The evidence that the first update takes over.
+    inherited: Option<InheritedEvidence>,
+    /// The running time by which it reports the holders that have failed unnoticed before that.
+    inherited_deadline: Option<Duration>,
+    /// See [`HolderEvidence::silence`].
+    silence: Duration,
+    /// The running time of the last update.
+    updated_at: Duration,
     /// The missing positions that any holder lists as blocked or untested.
     blocked: RangeSet,
     /// The positions whose holder has just returned, and when the last of them did. Their clock continues
@@ -174,7 +196,11 @@ impl AvailabilityWatch {
     pub fn add_holdings(&mut self, node: NodeId, positions: &RangeSet) {
         let holder = self.holders.entry(node).or_default();
         holder.is_presumed = false;
-        self.verdict.is_lost &= positions.subtract(&holder.positions).is_empty();
+        let added = positions.subtract(&holder.positions);
+        if !added.is_empty() {
+            (holder.added, holder.added_at) = (holder.added.union(&added), None);
+            self.verdict.is_lost = false;
+        }
         (holder.positions, holder.list) = (holder.positions.union(positions), Arc::default());
     }
 
@@ -205,14 +231,34 @@ impl AvailabilityWatch {
         self.started_at += pause;
     }
 
-    /// Another process has been watching until `now`. Positions that this watch finds unsupported at its start count
-    /// as such from `credit` before its first update, so a change of the watcher does not delay a report.
-    pub fn add_credit(&mut self, now: Duration, credit: Duration) {
-        (self.started_at, self.credit) = (now, credit);
+    /// Another process has been watching until `now`, and has left `evidence`. Call it before the first update.
+    pub fn inherit_evidence(&mut self, now: Duration, evidence: InheritedEvidence) {
+        (self.started_at, self.inherited) = (now, Some(evidence));
+    }
+
+    /// Returns the evidence for a watch that continues this one, or none before the first update.
+    pub fn get_evidence(&self) -> Option<HolderEvidence> {
+        let unsupported = self.first_update_at.map(|_| &self.verdict.unsupported)?;
+        let overdue = (self.iter_holders(unsupported)).filter(|node| self.holders[node].is_overdue);
+        Some(HolderEvidence {
+            silence: self.silence,
+            unsupported: unsupported.clone(),
+            unsupported_age: (self.report_times.last())
+                .map_or(Duration::ZERO, |&(report_at, _)| {
+                    (self.updated_at + REPORT_DELAY).saturating_sub(report_at)
+                }),
+            overdue_nodes: overdue.collect(),
+        })
     }
 
     /// The reader watches nothing at `now`. Its next update counts as the first.
     pub fn suspend(&mut self, now: Duration) {
+        if self.first_update_at.is_some() {
+            for holder in self.holders.values_mut() {
+                (holder.added, holder.added_at) = (holder.positions.clone(), None);
+                holder.list = Arc::default();
+            }
+        }
         *self = Self {
             holders: std::mem::take(&mut self.holders),
             shares_trust: self.shares_trust,
@@ -267,8 +313,10 @@ impl AvailabilityWatch {
         scope: Scope<'_>,
     ) {
         let (time, waited) = (monitor.advance_clock(now), now - self.started_at.min(now));
+        let mut added_at = now;
         if self.first_update_at.is_none() {
-            self.first_update_at = Some(time);
+            (self.first_update_at, added_at) = (Some(time), self.started_at);
+            self.apply_inherited_evidence(now, monitor);
             self.trusted_until =
                 time + SUSPICION_TIMEOUT.saturating_sub(waited).max(QUERY_INTERVAL);
         }
@@ -277,6 +325,7 @@ impl AvailabilityWatch {
             .map(|timeout_at| timeout_at.saturating_sub(ACKNOWLEDGEMENT_TIMEOUT));
         let lost = (scope.lost_by_leader).map_or_else(RangeSet::new, |it| it.intersect(missing));
         let mut successors = Vec::new();
+        (self.silence, self.updated_at) = (Duration::ZERO, time);
         for (&node, holder) in &mut self.holders {
             let (state, _) = monitor.get_holder(now, node);
             let queued = scope.queued_nodes.and_then(|nodes| nodes.get(&node));
@@ -290,13 +339,20 @@ impl AvailabilityWatch {
                 false => self.trusted_until,
             };
             let list = state.lists.get(&self.version);
-            let is_silent = state.is_overdue(time)
-                || holder.is_presumed && list.is_none_or(|list| list.valid_at.is_none())
-                || time >= state.alive_until.max(trusted_until)
-                || (holder.cut_off_at).is_some_and(|since| time >= since + SUSPICION_TIMEOUT);
+            let attempts = [state.pending_since, holder.cut_off_at]
+                .into_iter()
+                .flatten();
+            let silent_at = (attempts.map(|since| since + SUSPICION_TIMEOUT))
+                .fold(state.alive_until.max(trusted_until), Duration::min);
+            let is_silent = time >= silent_at
+                || holder.is_presumed && list.is_none_or(|list| list.valid_at.is_none());
+            let silence = SUSPICION_TIMEOUT.saturating_sub(silent_at.saturating_sub(time));
+            if silence > self.silence && holder.positions.intersects(missing) {
+                self.silence = silence;
+            }
             // A leader's timeout starts again with each leader, and a lease does not.
             let is_unrenewed =
-                time + SUSPICION_TIMEOUT >= state.leased_until && time >= trusted_until;
+                now + SUSPICION_TIMEOUT >= state.leased_until && time >= trusted_until;
             holder.is_queued = queued.is_some();
             // A throttle ends an earlier suspicion only together with a sign of life.
             holder.is_silent =
@@ -305,16 +361,22 @@ impl AvailabilityWatch {
             holder.is_suspect = holder.is_silent
                 || queued.is_some_and(|it| it.is_unresponsive && !has_replied || is_unrenewed);
             holder.is_failing = !holder.is_queued && state.is_failing(time);
+            holder.is_overdue = holder.is_failing && state.is_overdue(time);
             let withdrawn = queued.filter(|source| source.has_announced);
             let withdrawn = withdrawn.map(|_| lost.intersect(&holder.positions));
-            holder.update_absences(now, leaves, list, withdrawn.unwrap_or_default());
+            holder.added_at.get_or_insert(added_at);
+            if holder.update_absences(now, leaves, list, withdrawn.unwrap_or_default()) {
+                state.get_list(time, self.version).has_changed = true;
+            }
         }
         self.update_unsupported(monitor, missing);
         self.update_report(now, monitor);
         let needs_revisions = scope.lost_by_leader.is_none_or(|lost| !lost.is_empty())
             || scope.has_unplanned_positions
             || self.holders.values().any(|holder| holder.is_suspect);
-        if waited >= QUERY_INTERVAL {
+        let has_inherited_fault =
+            self.inherited_deadline.is_some() && !self.verdict.unsupported.is_empty();
+        if waited >= QUERY_INTERVAL || has_inherited_fault {
             monitor.request_liveness(now, needs_revisions);
         }
         let lost = scope.lost_by_leader.map(|_| lost);
@@ -323,6 +385,28 @@ impl AvailabilityWatch {
             let mut successor = self.holders[&node].clone();
             successor.is_presumed = true;
             self.holders.entry(id).or_insert(successor);
+        }
+    }
+
+    /// Continues the clocks of the positions that the previous watcher has found unsupported, and the
+    /// attempts that their holders have left unanswered.
+    fn apply_inherited_evidence(&mut self, now: Duration, monitor: &mut HolderMonitor) {
+        let (Some(evidence), time) = (self.inherited.take(), monitor.time) else {
+            return;
+        };
+        self.inherited_deadline =
+            Some(time + INHERITED_REPORT_DEADLINE.saturating_sub(evidence.silence));
+        for (age, positions) in evidence.unsupported {
+            let overdue_since = time.saturating_sub(SUSPICION_TIMEOUT + age);
+            for node in self.iter_holders(&positions) {
+                if evidence.overdue_nodes.contains(&node) {
+                    let since = &mut monitor.get_holder(now, node).0.pending_since;
+                    *since = Some(since.map_or(overdue_since, |it| it.min(overdue_since)));
+                }
+            }
+            self.verdict.unsupported = self.verdict.unsupported.union(&positions);
+            let delay = REPORT_DELAY.saturating_sub(age).max(MIN_INHERITED_DELAY);
+            self.report_times.push((time + delay, positions));
         }
     }
 
@@ -383,12 +467,28 @@ impl AvailabilityWatch {
         added = added.subtract(&kept);
         self.verdict.unsupported = kept.union(&added);
         self.verdict.is_arriving = is_recent(self.arrived_at, time, SUSPICION_TIMEOUT);
-        let age = time - self.first_update_at.unwrap_or(time);
-        let delay = match !self.credit.is_zero() && age < 2 * SUSPICION_TIMEOUT {
-            true => (REPORT_DELAY.saturating_sub(self.credit + age)).max(MIN_CREDITED_DELAY),
-            false => REPORT_DELAY,
-        };
-        (self.report_times).extend((!added.is_empty()).then_some((time + delay, added)));
+        if let Some(deadline) = self.inherited_deadline
+            && is_recent(self.first_update_at, time, INHERITED_FAILURE_TIMEOUT)
+        {
+            // Only a holder that has served nothing to this watch can have failed before its start.
+            let mut early = added.intersect(&suspect);
+            for (node, holder) in &self.holders {
+                if monitor.holders[node].served_at >= self.first_update_at {
+                    early = early.subtract(&holder.select_served(&early));
+                }
+            }
+            added = added.subtract(&early);
+            let report_at = deadline.clamp(time + MIN_INHERITED_DELAY, time + REPORT_DELAY);
+            self.add_report_time(report_at, early);
+        }
+        self.add_report_time(time + REPORT_DELAY, added);
+    }
+
+    fn add_report_time(&mut self, report_at: Duration, positions: RangeSet) {
+        if !positions.is_empty() {
+            let index = (self.report_times).partition_point(|&(other, _)| other <= report_at);
+            self.report_times.insert(index, (report_at, positions));
+        }
     }
 
     fn update_report(&mut self, now: Duration, monitor: &HolderMonitor) {

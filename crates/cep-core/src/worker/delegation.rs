@@ -11,7 +11,7 @@ use cep_layout::{PeerId, RangeSet, SegmentId};
 
 use super::leader_view::LeaderView;
 use super::{Action, Delegation, Stall, StallReason, Worker};
-use crate::monitor::{AvailabilityWatch, HolderMonitor, Scope};
+use crate::monitor::{AvailabilityWatch, HolderMonitor, InheritedEvidence, Scope};
 
 /// The positions of a block from the agent, which are in flight while it is stored.
 pub struct AcceptedBlock(RangeSet);
@@ -32,10 +32,9 @@ impl Worker {
         self.delegation.is_some()
     }
 
-    /// Makes the request pull by itself. No agent has vouched for its holders during `unconfirmed_duration`, which
-    /// counts toward the report of a range that turns out to have none.
-    pub fn end_delegation(&mut self, now: Duration, unconfirmed_duration: Duration) {
-        self.start_watching(now, unconfirmed_duration);
+    /// Makes the request pull by itself. Its watch continues with the `evidence` of its agents.
+    pub fn end_delegation(&mut self, now: Duration, evidence: InheritedEvidence) {
+        self.start_watching(now, evidence);
         if self.delegation.take().is_some() {
             self.leader = LeaderView::new(now);
             self.first_ping_at = Some(now);
@@ -43,12 +42,13 @@ impl Worker {
         }
     }
 
-    /// Makes the delegated request watch its holders, unless it does. `unconfirmed_duration` is as in [`Worker::end_delegation`].
-    pub fn start_watching(&mut self, now: Duration, unconfirmed_duration: Duration) {
+    /// Makes the delegated request watch its holders, unless it does. `evidence` is as in [`Worker::end_delegation`].
+    pub fn start_watching(&mut self, now: Duration, evidence: InheritedEvidence) {
         if let Some(delegation) = &mut self.delegation
             && !std::mem::replace(&mut delegation.is_watching, true)
         {
-            self.watch.add_credit(now, unconfirmed_duration);
+            self.watch.inherit_evidence(now, evidence);
+            self.request_check(now);
         }
     }
 
@@ -125,10 +125,36 @@ impl Worker {
         delegation.map_or_else(RangeSet::new, |it| std::mem::take(&mut it.lost))
     }
 
-    pub fn handle_agent_status(&mut self, stall: Stall, receiver: Option<PeerId>) {
-        if let Some(delegation) = &mut self.delegation {
-            (delegation.stall, delegation.receiver) = (stall, receiver);
+    /// The agent's `receiver` for this request has had no byte for `idle_time`, because of `stall`. A request
+    /// that waits for its turn there is not stalled, unless it also waits for its own output.
+    pub fn handle_agent_status(
+        &mut self,
+        now: Duration,
+        stall: Stall,
+        receiver: Option<PeerId>,
+        idle_time: Option<Duration>,
+    ) {
+        let Some(delegation) = &mut self.delegation else {
+            return;
+        };
+        (delegation.stall, delegation.receiver) = (stall, receiver);
+        if let Some(idle_time) = idle_time
+            && !self.is_storing()
+            && self.coverage.find_missing(0).is_some()
+        {
+            self.progress_at = self.progress_at.max(now.saturating_sub(idle_time));
         }
+    }
+
+    /// Returns what the agent's `stall` means for the `missing` positions. It may concern only other tasks.
+    pub(super) fn describe_agent_stall(&self, stall: &Stall, missing: &RangeSet) -> Stall {
+        let holders = Vec::from_iter(self.watch.iter_holders(missing));
+        let (mut reason, mut nodes) = (stall.reason, stall.nodes.clone());
+        nodes.retain(|node| holders.contains(node));
+        if nodes.is_empty() {
+            (reason, nodes) = (StallReason::Queued, holders);
+        }
+        Stall { reason, nodes }
     }
 
     /// Returns a value if the driver may store `leaves` from the agent. It must then pass that to

@@ -13,6 +13,7 @@ use cep_messages::dispatch::StreamWindow;
 
 use super::Worker;
 use super::positions::clip;
+use crate::monitor::HolderEvidence;
 
 /// What the tasks of a receiver need, as [positions](super::Positions).
 #[derive(Clone, Debug, Default)]
@@ -130,9 +131,9 @@ impl Worker {
         (self.coverage).intersect_missing(&self.watch.get_verdict().unsupported)
     }
 
-    /// Returns the cached positions that a task lacks, and that are unsupported in the same sense.
-    pub fn get_unsupported_cached(&self) -> RangeSet {
-        (self.watch.get_verdict().unsupported).subtract(&self.get_unsupported())
+    /// Returns what the last check has found about the holders of all that a task lacks, if there has been one.
+    pub fn get_holder_evidence(&self) -> Option<HolderEvidence> {
+        self.watch.get_evidence()
     }
 
     /// Returns [`Demand::needed`], which is empty outside an agent.

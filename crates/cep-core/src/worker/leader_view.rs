@@ -19,7 +19,7 @@ pub(super) struct LeaderView {
     /// The positions that have been unsupported since this leader last named all their holders.
     refreshed: RangeSet,
     next_refresh_at: Duration,
-    /// When the leader last said that a busy relay has lost cells.
+    /// When the leader last said that a relay has lost cells.
     pub relay_busy_at: Option<Duration>,
     /// See [`Scope::queued_nodes`].
     pub queued_nodes: BTreeMap<NodeId, ThrottledSource>,

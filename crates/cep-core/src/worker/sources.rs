@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::window::DeliveryWindow;
+use crate::monitor::SUSPICION_TIMEOUT;
 
 /// The longest time between two probes of a silent source.
-const SOURCE_PROBE_INTERVAL: Duration = crate::monitor::SUSPICION_TIMEOUT;
+const SOURCE_PROBE_INTERVAL: Duration = SUSPICION_TIMEOUT;
 /// The limit of the connections to sources.
 const MAX_SOURCE_COUNT: usize = 64;
 /// A source that owes a response is slow after this many mean round trips of silence, within these
@@ -133,6 +134,12 @@ impl Sources {
 
     pub fn get_mut(&mut self, address: SocketAddr) -> Option<&mut SourceState> {
         self.states.get_mut(&address)
+    }
+
+    /// Returns whether the source at `address` owes a response, and has sent nothing for a holder's timeout.
+    pub fn is_silent(&self, now: Duration, address: SocketAddr) -> bool {
+        (self.states.get(&address))
+            .is_some_and(|state| !state.is_idle() && now >= state.heard_at + SUSPICION_TIMEOUT)
     }
 
     /// Returns the bytes that the paths of all sources hold. `extension` is that of their windows.

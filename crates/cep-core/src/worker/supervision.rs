@@ -65,6 +65,11 @@ impl Worker {
         }
     }
 
+    /// Makes the periodic check due.
+    pub fn request_check(&mut self, now: Duration) {
+        self.checked_at = self.checked_at.min(now.saturating_sub(CHECK_INTERVAL));
+    }
+
     /// Omits the periodic check that is due, for a driver that has stopped the worker.
     pub fn skip_check(&mut self, now: Duration) {
         self.checked_at = now;
@@ -187,12 +192,13 @@ impl Worker {
     pub fn describe_stall(&self) -> Stall {
         let (unsupported, missing) = (&self.get_unsupported(), self.coverage.get_missing());
         let pulls = || self.pulls.values().chain(self.late_pulls.values());
-        if missing.is_empty() || self.is_storing() {
+        // The receiver of an agent stores into memory, and has no output.
+        if self.demand.is_none() && (missing.is_empty() || self.is_storing()) {
             let (reason, nodes) = (StallReason::SlowOutput, Vec::new());
             return Stall { reason, nodes };
         }
         if let Some(delegation) = &self.delegation {
-            return delegation.stall.clone();
+            return self.describe_agent_stall(&delegation.stall, &missing);
         }
         let (reason, positions) = if !unsupported.is_empty() {
             (StallReason::NoSource, unsupported)

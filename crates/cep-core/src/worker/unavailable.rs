@@ -65,7 +65,9 @@ impl Worker {
         let mut groups = verdict.reported.clone();
         groups.retain(|(_, positions)| self.has_selected_leaf(positions));
         let reported: RangeSet = groups.iter().flat_map(|(_, positions)| positions).collect();
-        let has_relay = self.delegation.is_some() || self.leader.has_busy_relay(now);
+        let has_relay = self.delegation.is_some()
+            || self.leader.has_busy_relay(now)
+            || self.is_awaiting_relay(now, &reported);
         let state = if groups.is_empty() || verdict.is_arriving || has_relay {
             ReportState::Pending
         } else if verdict.is_lost && self.leader.has_named_holders(now, &reported) {
@@ -96,6 +98,25 @@ impl Worker {
             resumed_at: self.report.resumed_at,
             has_unannounced_change: has_change && !is_announced,
         };
+    }
+
+    /// Returns whether a relay or a cache that is not silent owes an answer for some of `positions`, or is
+    /// about to be asked for them.
+    fn is_awaiting_relay(&self, now: Duration, positions: &RangeSet) -> bool {
+        if positions.is_empty() {
+            return false;
+        }
+        let pulls = self.pulls.values().chain(self.late_pulls.values());
+        let mut pulled = (pulls.filter(|pull| pull.node.is_none() && !pull.is_cancelled))
+            .filter(|pull| !self.sources.is_silent(now, pull.address))
+            .flat_map(|pull| &pull.blocks);
+        let sources = self.assignments.values().flat_map(|it| &it.sources);
+        let mut assigned = sources
+            .filter(|it| it.node.is_none() && !self.sources.is_silent(now, it.address))
+            .flat_map(|source| source.pending.iter());
+        let open = positions.subtract(&self.coverage.deferred);
+        pulled.any(|block| block.positions.intersects(positions))
+            || assigned.any(|range| open.overlaps(range))
     }
 
     fn has_selected_leaf(&self, set: &RangeSet) -> bool {

@@ -1,18 +1,17 @@
 //! Receives the blocks of one transfer from the agent, or from its successors, for as long as that works.
 //!
-//! The agent judges no range as unavailable. It only *vouches* that every missing leaf has a holder
-//! that is not suspect. Once it stops, for whatever reason, the task goes on by itself, and the time
-//! since then counts toward its report. If the cache has those leaves, the task stays, and only watches
-//! their holders by itself.
+//! The agent judges no range as unavailable. It only passes on its evidence about the holders. Once a
+//! range has been unsupported for a while, or the evidence has stopped, the task goes on by itself, and its
+//! watch continues with that evidence. If the cache has the range, the task stays, and only watches its holders.
 
 use std::io::BufReader;
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cep_core::monitor::SUSPICION_TIMEOUT;
+use cep_core::monitor::{Handover, SUSPICION_TIMEOUT};
 use cep_core::worker::Worker;
 use cep_messages::share::JobName;
 use cep_session::Stopwatch;
@@ -23,14 +22,13 @@ use rustix::net::SendFlags;
 use tokio::sync::Notify;
 
 use super::buffer::ReceiveBuffer;
-use super::protocol::{BlockFrame, DemandChange, Status, StreamDemand, Subscribe, Support};
+use super::protocol::{BlockFrame, DemandChange, Status, StreamDemand, Subscribe};
 use crate::Holders;
 use crate::pull::Receiver;
 
-/// A task gives up its agents when none has vouched for this long. A report is due 12 s later, and
-/// its own detector needs [`SUSPICION_TIMEOUT`].
-const MAX_UNCONFIRMED_DURATION: Duration = Duration::from_secs(11);
-/// The limit of the consecutive agents that end before they have vouched.
+/// A task gives up an agent that has not accepted a connection for blocks within this time.
+const BUFFER_TIMEOUT: Duration = Duration::from_secs(8);
+/// The limit of the consecutive agents that end before their evidence is complete.
 const MAX_ATTEMPT_COUNT: usize = 3;
 /// A request gets a further thread that stores blocks for each of this many bytes, up to the limit.
 const BYTES_PER_THREAD: u64 = 256 << 20;
@@ -57,65 +55,46 @@ pub(crate) struct Feed {
     pub age: Stopwatch,
 }
 
-/// Why a request has left its agent.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Departure {
-    AgentFailed,
-    /// The agent runs, and has not vouched.
-    Unsupported,
-}
-
-/// How long no agent has vouched, and how many have been tried in that time.
-struct UnconfirmedPeriod {
-    duration: Stopwatch,
+/// What a task knows from its agents, and how many have ended since the last complete evidence.
+struct AgentHistory {
+    handover: Handover,
     attempt_count: usize,
 }
 
 impl Feed {
     /// Subscribes on `connection`, and returns once the request pulls by itself. The agent `is_successor`
     /// if the request has had another.
-    pub async fn run(
-        &mut self,
-        connection: (AgentReader, AgentWriter),
-        is_successor: bool,
-    ) -> Departure {
-        let mut period = UnconfirmedPeriod {
-            duration: Stopwatch::start_at(Duration::ZERO),
+    pub async fn run(&mut self, connection: (AgentReader, AgentWriter), is_successor: bool) {
+        let waited = self.age.read_elapsed();
+        let mut history = AgentHistory {
+            handover: Handover::new(waited, waited),
             attempt_count: usize::from(is_successor),
         };
-        let mut age = Stopwatch::start_at(self.age.read_elapsed());
-        let (mut connection, mut departure) = (Some(connection), Departure::AgentFailed);
-        while let Some(current) = connection.take() {
-            if self
-                .follow_agent(current, &mut period, &mut age)
-                .await
-                .is_some()
-            {
-                departure = Departure::Unsupported;
-                break;
-            }
-            period.attempt_count += 1;
-            if period.attempt_count <= MAX_ATTEMPT_COUNT
+        let (mut connection, mut age) = (Some(connection), Stopwatch::start_at(waited));
+        while let Some(current) = connection.take()
+            && (self.follow_agent(current, &mut history, &mut age).await).is_none()
+        {
+            history.attempt_count += 1;
+            if history.attempt_count <= MAX_ATTEMPT_COUNT
                 && self.receiver.inspect(Worker::get_completion).is_none()
             {
                 connection = self.agent.connect(AgentService::Subscription).await;
             }
         }
-        let duration = period.duration.read_elapsed();
+        let evidence = history.handover.get_evidence(age.read_elapsed());
         tracing::info!("the request continues without the agent of this host");
         self.receiver.update(|worker, now| {
-            worker.end_delegation(now, duration);
+            worker.end_delegation(now, evidence);
             worker.grow_window(self.window_bytes.unwrap_or(0));
         });
         (self.task_window_bytes, self.age) = (u64::MAX, age);
-        departure
     }
 
     /// Returns none if the agent has failed, and otherwise when the task must seek its holders.
     async fn follow_agent(
         &self,
         (mut reader, mut writer): (AgentReader, AgentWriter),
-        period: &mut UnconfirmedPeriod,
+        history: &mut AgentHistory,
         age: &mut Stopwatch,
     ) -> Option<()> {
         let subscribe = self.build_subscription(age.read_elapsed());
@@ -126,34 +105,33 @@ impl Feed {
         writer.queue(&subscribe).ok()?;
         drop(subscribe);
         // A successor knows nothing about the holders until it has had the time to suspect them.
-        let informed_at =
-            age.read_elapsed() + SUSPICION_TIMEOUT * u32::from(period.attempt_count > 0);
+        let complete_at =
+            age.read_elapsed() + SUSPICION_TIMEOUT * u32::from(history.attempt_count > 0);
         let threads = BlockThreads::default();
         let read_statuses = async {
-            let mut sockets = None;
+            let (mut sockets, mut buffer_deadline) = (Vec::new(), Duration::MAX);
             loop {
                 let status = self.agent.read_message::<Status>(&mut reader);
-                let (status, _) = period.duration.run_until(Duration::MAX, status).await??;
-                if sockets.is_none() {
-                    sockets = Some(self.start_threads(status.token, &threads).await?);
+                let (status, _) = age.run_until(Duration::MAX, status).await??;
+                let time = age.read_elapsed();
+                if sockets.is_empty() {
+                    sockets = self.start_threads(status.token, &threads).await?;
+                    buffer_deadline = time + BUFFER_TIMEOUT;
                 }
-                let duration = period.duration.read_elapsed();
-                if status.support == Support::None || duration >= MAX_UNCONFIRMED_DURATION {
+                if time >= buffer_deadline
+                    && threads.0.buffer_count.load(Ordering::Relaxed) < sockets.len()
+                {
+                    self.agent.avoid_agent(format_args!(
+                        "it has not accepted a connection for blocks within {BUFFER_TIMEOUT:?}"
+                    ));
+                    return None;
+                }
+                if time >= complete_at {
+                    history.attempt_count = 0;
+                }
+                if !self.handle_status(status, &mut history.handover, time, time >= complete_at) {
                     return Some(());
                 }
-                let is_informed = age.read_elapsed() >= informed_at;
-                if is_informed {
-                    (period.duration, period.attempt_count) =
-                        (Stopwatch::start_at(Duration::ZERO), 0);
-                }
-                self.receiver.update(|worker, now| {
-                    if status.support == Support::Cache {
-                        worker.start_watching(now, duration);
-                    } else if is_informed {
-                        worker.stop_watching(now);
-                    }
-                    worker.handle_agent_status(status.stall, status.receiver);
-                });
                 self.receiver.demand_changed.notify_one();
             }
         };
@@ -180,6 +158,32 @@ impl Feed {
             result = write_changes => result,
             () = threads.0.failure.notified() => None,
         }
+    }
+
+    /// Applies a `status` that has arrived at `time`, and returns whether the task stays with the agent.
+    fn handle_status(
+        &self,
+        status: Status,
+        handover: &mut Handover,
+        time: Duration,
+        is_complete: bool,
+    ) -> bool {
+        handover.add_evidence(time, status.evidence, is_complete);
+        let due = handover.collect_due_positions(time);
+        // A loss that an earlier request of this process has confirmed needs no further wait.
+        let is_known_loss =
+            !status.uncached.is_empty() && self.receiver.has_lost_holder(&status.stall.nodes);
+        if due.intersects(&status.uncached) || is_known_loss || handover.is_expired(time) {
+            return false;
+        }
+        self.receiver.update(|worker, now| {
+            match due.is_empty() {
+                true => worker.stop_watching(now),
+                false => worker.start_watching(now, handover.get_evidence(time)),
+            }
+            worker.handle_agent_status(now, status.stall, status.receiver, status.idle_time);
+        });
+        true
     }
 
     fn build_subscription(&self, waited: Duration) -> Subscribe {
@@ -223,7 +227,7 @@ impl Feed {
             let (receiver, store, state) =
                 (self.receiver.clone(), self.store.clone(), threads.0.clone());
             let receive = move || {
-                let _ = receive_blocks(&socket, &receiver, &store, &state.is_closed);
+                let _ = receive_blocks(&socket, &receiver, &store, &state);
                 state.failure.notify_one();
             };
             if let Err(error) = std::thread::Builder::new()
@@ -239,20 +243,21 @@ impl Feed {
     }
 }
 
-/// Stores the blocks that arrive on `socket`, until it ends or their subscription `is_closed`.
+/// Stores the blocks that arrive on `socket`, until it ends or their subscription is closed.
 fn receive_blocks(
     socket: &UnixStream,
     receiver: &Arc<Receiver>,
     store: &WorkerStore,
-    is_closed: &AtomicBool,
+    state: &ThreadState,
 ) -> Option<()> {
     let buffer = ReceiveBuffer::receive(socket).ok()?;
+    state.buffer_count.fetch_add(1, Ordering::Relaxed);
     let (mut reader, mut bytes) = (BufReader::new(socket), Vec::new());
     loop {
         let (frame, hashes): (BlockFrame, _) =
             read_frame_blocking(&mut reader, &mut bytes, MAX_AGENT_FRAME_BYTES).ok()?;
         let data = buffer.get_slot(frame.slot)?;
-        (receiver.store_agent_blocks(store, is_closed, &frame.blocks, data, hashes))
+        (receiver.store_agent_blocks(store, &state.is_closed, &frame.blocks, data, hashes))
             .then_some(())?;
         let release = || rustix::net::send(socket, &[frame.slot], SendFlags::NOSIGNAL);
         rustix::io::retry_on_intr(release).ok()?;
@@ -266,6 +271,8 @@ struct BlockThreads(Arc<ThreadState>);
 #[derive(Default)]
 struct ThreadState {
     is_closed: AtomicBool,
+    /// The number of threads that have got their buffers.
+    buffer_count: AtomicUsize,
     failure: Notify,
 }
 

@@ -5,5 +5,5 @@ mod feed;
 pub mod protocol;
 mod reads;
 
-pub(crate) use feed::{Departure, Feed, select_task_window};
+pub(crate) use feed::{Feed, select_task_window};
 pub(crate) use reads::AgentReads;

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::monitor::HolderEvidence;
 use cep_core::worker::Stall;
 use cep_layout::{NodeId, PeerId, RangeSet, RequestLayout, SegmentId, SegmentRecord, VersionId};
 use cep_messages::share::{JobId, JobName};
@@ -58,21 +59,15 @@ pub enum DemandChange {
 pub struct Status {
     /// Names the subscription on its connections for blocks.
     pub token: u128,
-    pub support: Support,
+    /// What the agent knows about the holders of the leaves that it has yet to send.
+    pub evidence: HolderEvidence,
+    /// The unsupported positions that are not in its cache either.
+    pub uncached: RangeSet,
     /// What the task is waiting for, if it receives nothing.
     pub stall: Stall,
     pub receiver: Option<PeerId>,
-}
-
-/// Where the leaves that a task lacks can come from.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Support {
-    /// Each has a holder that is not suspect and does not list it as absent.
-    Holders,
-    /// Those without such a holder are in the agent's cache.
-    Cache,
-    /// Some have neither.
-    None,
+    /// The time since that receiver's last byte, for whichever task.
+    pub idle_time: Option<Duration>,
 }
 
 /// Blocks whose data is consecutive in one slot of the shared buffer.

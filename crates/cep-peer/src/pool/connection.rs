@@ -36,6 +36,8 @@ pub(super) struct Connection {
     pub used_at: Duration,
     /// Whether it has received nothing since it was idle, so that its peer may be long gone.
     pub is_unconfirmed: bool,
+    /// Whether its source has answered a request, which only the expected node does.
+    pub is_identified: bool,
     /// Whether a reader has been dropped since its requests were last checked.
     pub has_abandoned_requests: bool,
     /// Whether its task has read anything since the last check.
@@ -68,6 +70,7 @@ impl Connection {
             heard_at: now,
             used_at: now,
             is_unconfirmed: false,
+            is_identified: false,
             has_abandoned_requests: false,
             has_input: false,
             kernel_bytes: None,

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_core::monitor::{ACKNOWLEDGEMENT_TIMEOUT, MonitorAction, TestPull};
+use cep_core::monitor::{ACKNOWLEDGEMENT_TIMEOUT, MonitorAction, SUSPICION_TIMEOUT, TestPull};
 use cep_core::source_choice::Source;
 use cep_layout::{NodeId, VersionId};
 use cep_messages::pull::{BlockRequest, Pull};
@@ -97,12 +97,15 @@ pub(super) async fn execute_actions(
     mut actions: mpsc::UnboundedReceiver<MonitorAction>,
     mut liveness: LivenessWatcher,
 ) {
-    let mut requests = Requests::default();
+    let (mut requests, mut suspend_at) = (Requests::default(), None);
     loop {
         let wake_at = requests.start_requests(&driver);
         tokio::select! {
             Some(action) = actions.recv() => match &action {
-                MonitorAction::QueryLiveness(query) => _ = liveness.send_query(query),
+                MonitorAction::QueryLiveness(query) => {
+                    liveness.send_query(query);
+                    suspend_at = Some(Instant::now() + SUSPICION_TIMEOUT);
+                }
                 &MonitorAction::Ping { node, .. } => requests.add_request(node, None, action),
                 &(MonitorAction::ListAbsences { node, version, .. }
                 | MonitorAction::Test(TestPull { node, version, .. })) => {
@@ -111,6 +114,10 @@ pub(super) async fn execute_actions(
             },
             Some(reply) = liveness.replies.recv() => {
                 driver.update(|state, now| state.monitor.handle_liveness(now, &reply));
+            }
+            () = sleep_until(suspend_at.unwrap_or_else(Instant::now)), if suspend_at.is_some() => {
+                liveness.suspend();
+                suspend_at = None;
             }
             Some(_) = requests.tasks.join_next() => {}
             () = sleep_until(wake_at.unwrap_or_else(Instant::now)), if wake_at.is_some() => {}

@@ -265,7 +265,7 @@ impl PoolState {
             (connection.pipeline).notify_readers(now, || Event::Activity, &mut self.outbox);
             // A handshake does not show which node has answered, so it ends no failure.
             if !(key.source.holder).is_some_and(|node| self.monitor.is_failing(node)) {
-                self.record_reply(now, key.source, Some(now), Some(0));
+                self.record_reply(now, key, Some(now), Some(0));
             }
         } else {
             (connection.pipeline).notify_readers(now, || Event::Connected, &mut self.outbox);
@@ -310,7 +310,7 @@ impl PoolState {
         };
         connection.record_input(now);
         let oldest_pull_at = connection.pipeline.get_oldest_pull_time();
-        let mut is_response = true;
+        let (mut is_response, mut refused) = (true, None);
         if let Some((message, payload)) = frame {
             use FromSource::{Blocks, Busy, Referred};
             is_response = matches!(message, Blocks { .. } | Busy { .. } | Referred { .. });
@@ -320,14 +320,16 @@ impl PoolState {
             if !payload.is_empty() {
                 entry.delivered_at = now;
             }
-            let refused = (connection.pipeline).handle_frame(message, payload, &mut self.outbox)?;
-            if let Some((node, version)) = key.source.holder.zip(refused) {
-                self.monitor.handle_negative_reply(now, node, version);
-            }
+            refused = (connection.pipeline).handle_frame(message, payload, &mut self.outbox)?;
             connection.wake_if_needed();
         }
+        // The refusal of another node is an error, and arrives whole.
+        connection.is_identified = true;
         let byte_count = is_response.then_some(byte_count);
-        self.record_reply(now, key.source, oldest_pull_at, byte_count);
+        self.record_reply(now, key, oldest_pull_at, byte_count);
+        if let Some((node, version)) = key.source.holder.zip(refused) {
+            self.monitor.handle_negative_reply(now, node, version);
+        }
         Ok(())
     }
 
@@ -345,7 +347,10 @@ impl PoolState {
         }
         let is_evicted = matches!(error, ConnectionError::Protocol(ProtocolError::Evicted));
         if let Some(node) = key.source.holder.filter(|_| is_evicted) {
-            self.monitor.handle_complete_response(now, node);
+            match connection.is_identified {
+                true => self.monitor.handle_complete_response(now, node),
+                false => self.monitor.handle_unidentified_refusal(now, node),
+            }
         }
         if connection.is_unconfirmed {
             // The source may have closed it for lack of use, or have restarted since.
@@ -383,7 +388,8 @@ impl PoolState {
                     is_waiting = true;
                     let finding = connection.check_progress(now, &mut self.outbox);
                     let oldest_pull_at = connection.pipeline.get_oldest_pull_time();
-                    findings.extend(finding.map(|finding| (source, finding, oldest_pull_at)));
+                    let key = ConnectionKey { source, id };
+                    findings.extend(finding.map(|finding| (key, finding, oldest_pull_at)));
                 }
                 // Its retransmissions may be minutes apart by now, although the path works again.
                 if connection.is_stalled(entry.delivered_at) {
@@ -393,10 +399,10 @@ impl PoolState {
                 }
             }
         }
-        for (source, finding, oldest_pull_at) in findings {
+        for (key, finding, oldest_pull_at) in findings {
             match finding {
-                Finding::UnreadBytes => self.record_reply(now, source, oldest_pull_at, Some(0)),
-                Finding::PathTimeout => self.monitor.handle_path_timeout(now, source.holder),
+                Finding::UnreadBytes => self.record_reply(now, key, oldest_pull_at, Some(0)),
+                Finding::PathTimeout => self.monitor.handle_path_timeout(now, key.source.holder),
             }
         }
         for key in superseded.into_iter().chain(expired) {
@@ -486,10 +492,11 @@ impl PoolState {
     fn record_reply(
         &mut self,
         now: Duration,
-        source: Source,
+        key: ConnectionKey,
         oldest_pull_at: Option<Duration>,
         response_bytes: Option<u64>,
     ) {
+        let source = key.source;
         if let Some(byte_count) = response_bytes {
             self.meters.record_response(now, source, byte_count);
         }
@@ -499,7 +506,10 @@ impl PoolState {
                 oldest_pull_at,
                 has_pending_pulls: entry.is_some_and(SourceEntry::has_pending_pulls),
             };
-            self.monitor.handle_reply(now, node, reply);
+            match self.get_connection(key).is_some_and(|it| it.is_identified) {
+                true => self.monitor.handle_reply(now, node, reply),
+                false => self.monitor.handle_unidentified_reply(now, node, reply),
+            }
         }
         self.update_meter(now, source);
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use cep_layout::NodeId;
 use cep_session::Error;
 use cep_store::worker::{AgentBlock, WorkerStore, WriteError};
 
@@ -63,6 +64,13 @@ impl Receiver {
             }
         });
         true
+    }
+
+    /// Returns whether this process has recently found the lease of any of `nodes` expired.
+    pub(crate) fn has_lost_holder(&self, nodes: &[NodeId]) -> bool {
+        self.pool.update_monitor(|monitor, now| {
+            (nodes.iter()).any(|&node| monitor.get_loss_time(now, node).is_some())
+        })
     }
 
     /// Returns those of the received bytes that came from an agent.

@@ -9,8 +9,8 @@ use cep_messages::dispatch::{StageCommand, WorkerCommand, WorkerReport};
 use cep_messages::session::{Registration, Report};
 use cep_server::RangeServer;
 use cep_session::{
-    Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog, resume_panic,
-    round_up_to_tick,
+    DirectLinkGuard, Error, ErrorKind, SchedulerClient, Session, SessionEnd, SessionEvent, catalog,
+    resume_panic, round_up_to_tick,
 };
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -19,7 +19,6 @@ use tokio::time::Instant;
 use super::delegation::{Delegation, DelegationEvent, DelegationTasks};
 use super::holders::HeldSegments;
 use super::{Holders, ResolvedQuery};
-use crate::agent::Departure;
 use crate::pull::{Receiver, ReceiverEvent};
 
 /// Takes the commands for the stages of a worker, each with that worker's incarnation.
@@ -47,6 +46,8 @@ pub struct Attachment {
     pub is_unrelayed: bool,
     /// Set for a worker that offers to host stages.
     pub(super) stage_commands: Option<StageCommands>,
+    /// Set for a task that has started without an agent.
+    pub(super) direct_links: Option<DirectLinkGuard>,
     peer: Option<PeerId>,
     events: mpsc::UnboundedReceiver<ReceiverEvent>,
     client: SchedulerClient,
@@ -80,6 +81,7 @@ impl Attachment {
             held_segments: HeldSegments::default(),
             is_unrelayed: false,
             stage_commands: None,
+            direct_links: None,
             peer: None,
         };
         attachment.add_holders(query.layout.segments());
@@ -146,8 +148,7 @@ impl Attachment {
         (self.session).replace_registration(Registration::Worker(delegation.registration.clone()));
         self.handle_session_event(SessionEvent::Detached);
         match event {
-            DelegationEvent::Departed(Departure::Unsupported) => {}
-            DelegationEvent::Departed(Departure::AgentFailed) => {
+            DelegationEvent::Departed => {
                 self.delegation.spawn(delegation.wait_for_return());
             }
             DelegationEvent::AgentFound(connection) => {

@@ -1,6 +1,6 @@
 //! Moves a transfer between the agent of its host and its own pulls.
 //!
-//! A task whose agent has failed returns to the next one. Before that, its own detector has had the
+//! A task that has left returns to whichever agent runs. Before that, its own detector has had the
 //! time to suspect its holders and has found no loss, which counts as an agent's last status.
 
 use std::net::SocketAddr;
@@ -12,12 +12,12 @@ use cep_messages::session::WorkerRegistration;
 use cep_server::RangeServer;
 use cep_session::address::{bind_worker_listener, find_advertised_ip};
 use cep_session::agent::{AgentReader, AgentService, AgentWriter};
-use cep_session::{ErrorKind, PeerOptions, SchedulerClient, Stopwatch};
+use cep_session::{DirectLinkGuard, ErrorKind, PeerOptions, SchedulerClient, Stopwatch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::agent::Feed;
 use crate::agent::protocol::ReadReply;
-use crate::agent::{Departure, Feed};
 
 /// How long a task pulls by itself before its first return. That doubles with each return.
 const MIN_UNDELEGATED_DURATION: Duration = SUSPICION_TIMEOUT.saturating_add(QUERY_INTERVAL);
@@ -36,12 +36,14 @@ pub(super) struct Delegation {
     /// It stays after a return, since other receivers may have pulls there.
     pub relay: Option<(RangeServer, SocketAddr)>,
     return_count: u32,
+    /// Set while the request pulls by itself.
+    direct_links: Option<DirectLinkGuard>,
 }
 
 /// The end of a task of a [`Delegation`].
 pub(super) enum DelegationEvent {
     /// The request must attach with its new registration.
-    Departed(Departure),
+    Departed,
     AgentFound((AgentReader, AgentWriter)),
 }
 
@@ -65,6 +67,7 @@ impl Delegation {
             },
             relay: None,
             return_count: 0,
+            direct_links: None,
         }
     }
 
@@ -73,17 +76,17 @@ impl Delegation {
         mut self,
         connection: (AgentReader, AgentWriter),
     ) -> (Self, DelegationEvent) {
-        let departure = self.feed.run(connection, self.return_count > 0).await;
+        self.feed.run(connection, self.return_count > 0).await;
         if self.feed.receiver.is_stopped() {
             return std::future::pending().await;
         }
-        self.client.leave_agent();
+        self.direct_links = Some(self.client.require_direct_links());
         if self.relay.is_none() && !self.peer.no_relay {
             self.relay = self.start_relay().await;
         }
         self.registration.is_delegated = false;
         self.registration.address = self.relay.as_ref().map(|(_, address)| *address);
-        (self, DelegationEvent::Departed(departure))
+        (self, DelegationEvent::Departed)
     }
 
     async fn start_relay(&self) -> Option<(RangeServer, SocketAddr)> {
@@ -146,7 +149,7 @@ impl Delegation {
         (self.feed.receiver).update(|worker, now| is_resumed = worker.resume_delegation(now));
         if is_resumed {
             tracing::info!("the request returns to the agent of this host");
-            self.return_count += 1;
+            (self.return_count, self.direct_links) = (self.return_count + 1, None);
             (self.registration.is_delegated, self.registration.address) = (true, None);
         }
         is_resumed

@@ -145,9 +145,7 @@ pub(super) async fn start(
         delegation = connection.map(|connection| (agent.clone(), connection));
     }
     let is_delegated = delegation.is_some();
-    if !is_delegated {
-        client.leave_agent();
-    }
+    let direct_links = (!is_delegated).then(|| client.require_direct_links());
     let runtime = match is_delegated {
         true => Handle::current(),
         false => select_runtime(layout.requested_bytes()),
@@ -218,7 +216,7 @@ pub(super) async fn start(
         (receiver, events),
         server,
     );
-    attachment.stage_commands = stages;
+    (attachment.stage_commands, attachment.direct_links) = (stages, direct_links);
     if let Some((agent, connection)) = delegation {
         let feed = Feed {
             agent,

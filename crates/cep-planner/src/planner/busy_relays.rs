@@ -8,8 +8,8 @@ use super::Planner;
 const MAX_RELAY_COUNT: usize = 32;
 
 impl Planner {
-    /// Returns whether a cell that `peer` may pull now has no attached holder, but a dense relay whose
-    /// link is saturated, and which has not failed `peer`.
+    /// Returns whether a cell that `peer` may pull now has no attached holder, but a relay or a cache that
+    /// holds all its bytes of that cell, and that has not failed `peer`.
     pub fn has_busy_relay(&self, peer: PeerId) -> bool {
         let Some(key) = self.find_receiver(peer) else {
             return false;
@@ -23,28 +23,22 @@ impl Planner {
                 .find_region(request.version, entry.region)?
                 .relays;
             let members = relays.workers.iter().chain(&relays.stages);
-            (lost != 0 && lost & relays.dense_counts.select_positive() != 0)
+            (lost != 0 && lost & relays.counts.select_positive() != 0)
                 .then(|| members.map(move |relay| (relay, entry.region, lost)))
         });
-        offers
-            .flatten()
-            .take(MAX_RELAY_COUNT)
-            .any(|(relay, region, lost)| {
-                relay.dense & lost != 0
-                    && state
-                        .network
-                        .find_upload_meter(state.network.get_owner(relay.key))
-                        .is_some_and(|meter| {
-                            meter.is_saturated() && meter.get_throughput(state.now) > 0.0
-                        })
-                    && history.count_failures(relay.key) < 2
-                    && state.index[relay.key]
-                        .find_entry(region)
-                        .is_some_and(|(_, entry)| {
-                            lost & entry.held
-                                & !history.get_excluded_cells(state.now, relay.key, region)
-                                != 0
-                        })
-            })
+        let offers = (offers.flatten()).filter(|(relay, _, lost)| relay.cells & lost != 0);
+        offers.take(MAX_RELAY_COUNT).any(|(relay, region, lost)| {
+            let source = &state.index[relay.key];
+            let held = source.find_entry(region).map_or(0, |(_, entry)| entry.held);
+            let offered = lost & held & !history.get_excluded_cells(state.now, relay.key, region);
+            let covers_selection = || {
+                (version.layout.iter_runs(region, offered)).any(|run| {
+                    run.count_overlap(&request.selection, &source.selection)
+                        == run.count_overlap(&request.selection, &request.selection)
+                })
+            };
+            history.count_failures(relay.key) < 2
+                && (offered & relay.dense != 0 || covers_selection())
+        })
     }
 }

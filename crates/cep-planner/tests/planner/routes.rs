@@ -149,3 +149,25 @@ fn wait_for_a_route_that_does_not_recover_times_out() {
     exhaust_routes(&mut cluster, &workers);
     assert!(cluster.now < deadline, "{:?}", cluster.now);
 }
+
+#[test]
+fn idle_relay_with_all_bytes_of_a_lost_cell_postpones_its_loss() {
+    let create_extent = |offset| {
+        let pattern = cep_layout::Pattern::new(offset, 1000, [(14_400, 40)]).unwrap();
+        Extent::from_patterns([pattern]).unwrap()
+    };
+    for (relayed, requested, expected) in [
+        ((0..SEGMENT_BYTES).into(), create_extent(0), true),
+        (create_extent(0), create_extent(0), true),
+        (create_extent(0), create_extent(5000), false),
+    ] {
+        let mut cluster = Cluster::new(1, 1, &[vec![0]]);
+        let relay = cluster.add_worker(VERSIONS[0], relayed, true);
+        assert!(cluster.run_until_complete(Duration::from_secs(60)));
+        cluster.send_snapshot(relay);
+        cluster.remove_peer(PeerId(0));
+        let reader = cluster.add_worker(VERSIONS[0], requested, true);
+        cluster.run_planner();
+        assert_eq!(cluster.planner.has_busy_relay(reader), expected);
+    }
+}

@@ -35,6 +35,7 @@ pub(super) async fn serve_connection(
 ) -> Result<(), Error> {
     let Connection {
         identity,
+        service,
         peer_address: address,
         mut reader,
         mut writer,
@@ -42,7 +43,9 @@ pub(super) async fn serve_connection(
     } = connection;
     reader.set_max_frame_bytes(MAX_FRAME_BYTES);
     writer.set_max_frame_bytes(MAX_FRAME_BYTES);
-    let (queue, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
+    let limit_factor = service.get_limit_factor();
+    let queue_limit = limit_factor * MAX_QUEUED_MESSAGES;
+    let (queue, mut outgoing) = mpsc::channel(queue_limit);
     let client = Arc::new(Client {
         identity,
         address,
@@ -69,9 +72,9 @@ pub(super) async fn serve_connection(
         () = announce_leadership(&client, leadership_changes) => Ok(()),
         () = confirm_terms => Ok(()),
         result = write_with_announcements(&mut writer, &mut outgoing, &mut announcer, heartbeat, get_interval) => result,
-        result = read_messages(sessions, &client, &mut reader, &stream) => result,
+        result = read_messages(sessions, &client, &mut reader, &stream, limit_factor) => result,
         () = client.overflow.notified() => {
-            Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
+            Err(std::io::Error::other(format!("{queue_limit} messages are unsent")).into())
         }
     }
 }
@@ -90,9 +93,10 @@ async fn read_messages(
     client: &Arc<Client>,
     reader: &mut FrameReader,
     stream: &SharedStream,
+    limit_factor: usize,
 ) -> Result<(), Error> {
-    let call_slots = Arc::new(Semaphore::new(MAX_CALL_WEIGHT));
-    let (mut calls, mut table) = (JoinSet::new(), SessionTable::new(sessions));
+    let call_slots = Arc::new(Semaphore::new(limit_factor * MAX_CALL_WEIGHT));
+    let (mut calls, mut table) = (JoinSet::new(), SessionTable::new(sessions, limit_factor));
     let mut cancellable_calls = BTreeMap::<_, AbortHandle>::new();
     let (liveness, mut watches, mut node) = (&sessions.0.liveness, Watches::default(), None);
     let mut lists = ListAssembler::default();

@@ -16,12 +16,16 @@ use super::client::{Client, SessionRoute};
 pub(super) struct SessionTable<'a> {
     sessions: &'a Sessions,
     routes: HashMap<SessionKey, Arc<SessionRoute>>,
+    max_count: usize,
 }
 
 impl<'a> SessionTable<'a> {
-    pub fn new(sessions: &'a Sessions) -> Self {
-        let routes = HashMap::new();
-        Self { sessions, routes }
+    pub fn new(sessions: &'a Sessions, limit_factor: usize) -> Self {
+        Self {
+            sessions,
+            routes: HashMap::new(),
+            max_count: limit_factor * MAX_SESSIONS_PER_CONNECTION,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,10 +38,8 @@ impl<'a> SessionTable<'a> {
         client: &Arc<Client>,
         key: SessionKey,
     ) -> Result<Arc<SessionRoute>, CallError> {
-        if self.routes.len() >= MAX_SESSIONS_PER_CONNECTION && !self.routes.contains_key(&key) {
-            return Err(CallError::Retry(format!(
-                "the connection has the maximum of {MAX_SESSIONS_PER_CONNECTION} sessions"
-            )));
+        if self.routes.len() >= self.max_count && !self.routes.contains_key(&key) {
+            return Err(CallError::from_session_limit(self.max_count));
         }
         let next_id = &self.sessions.0.next_session_id;
         let create_route = || {

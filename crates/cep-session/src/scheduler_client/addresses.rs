@@ -4,6 +4,8 @@
 //! routable from this host. Both are therefore tried. Terms only order the announced ones, since
 //! a restore of the schedulers lowers the term.
 //!
+//! A task and its agent tell each other the addresses that they know, since either may outlive the other.
+//!
 //! A leader that accepts no TCP connection from this host is reached through a follower. So is one
 //! whose path passes a handshake right after it has failed: such a path drops only large packets.
 
@@ -39,6 +41,9 @@ const DIRECT_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a tunnel avoids a path that drops large packets. A handshake cannot test that path.
 const LOSSY_PATH_DURATION: Duration = Duration::from_secs(300);
 
+/// The limit of the addresses of one replica that are kept from an agent or from its tasks.
+const MAX_FORWARDED_ADDRESS_COUNT: usize = 8;
+
 /// A session connection to a replica.
 pub(super) struct ReplicaConnection {
     pub connection: Connection,
@@ -52,9 +57,10 @@ pub(super) struct ReplicaConnection {
 pub struct ReplicaAddresses {
     endpoint: Endpoint,
     configured: Vec<SchedulerAddress>,
+    service: Service,
+    /// For each replica, the addresses that another process of this host knows, the most probable first.
+    forwarded: Mutex<Vec<Vec<String>>>,
     known_epoch: KnownEpoch,
-    /// Notified when the clients must stop using the link through their agent.
-    pub(super) agent_departure: tokio::sync::Notify,
     /// The latest announcement of each replica.
     announcements: watch::Sender<Vec<Leadership>>,
     /// For each replica, the start of the first attempt since its last direct connection.
@@ -68,11 +74,12 @@ pub struct ReplicaAddresses {
 }
 
 impl ReplicaAddresses {
-    pub fn new(endpoint: Endpoint, configured: Vec<SchedulerAddress>) -> Self {
+    pub fn new(endpoint: Endpoint, configured: Vec<SchedulerAddress>, service: Service) -> Self {
         Self {
             endpoint,
+            service,
+            forwarded: Mutex::new(vec![Vec::new(); configured.len()]),
             known_epoch: KnownEpoch::default(),
-            agent_departure: Default::default(),
             announcements: watch::Sender::new(vec![Leadership::default(); configured.len()]),
             unreachable_since: Mutex::new(vec![None; configured.len()]),
             was_tunneled: Mutex::new(vec![false; configured.len()]),
@@ -98,6 +105,36 @@ impl ReplicaAddresses {
     pub fn handle_leadership(&self, index: usize, leadership: &Leadership) {
         self.announcements
             .send_modify(|known| known[index].clone_from(leadership));
+    }
+
+    /// Returns every address that this process would try.
+    pub(super) fn list_known(&self) -> Vec<SchedulerAddress> {
+        let announcements = self.announcements.borrow();
+        let list = |(index, replica): (usize, &SchedulerAddress)| {
+            let name = replica.name.clone();
+            let addresses = self
+                .list_replica_addresses(index, &announcements)
+                .into_iter();
+            addresses.map(move |address| SchedulerAddress {
+                name: name.clone(),
+                address,
+            })
+        };
+        self.configured.iter().enumerate().flat_map(list).collect()
+    }
+
+    /// Adds the result of [`Self::list_known`] of another client of this cluster.
+    pub(super) fn add_forwarded(&self, known: &[SchedulerAddress]) {
+        for (replica, addresses) in self.configured.iter().zip(&mut *self.forwarded.lock()) {
+            let added = known.iter().filter(|other| other.name == replica.name);
+            *addresses = collect_distinct(added.map(|other| &other.address).chain(&*addresses));
+            addresses.truncate(MAX_FORWARDED_ADDRESS_COUNT);
+        }
+    }
+
+    fn list_replica_addresses(&self, index: usize, announcements: &[Leadership]) -> Vec<String> {
+        let own = list_addresses(&self.configured[index], announcements);
+        collect_distinct(own.iter().chain(&self.forwarded.lock()[index]))
     }
 
     /// Returns a receiver that changes with each later announcement of any replica.
@@ -185,7 +222,7 @@ impl ReplicaAddresses {
         let (announcements, silent_followers) =
             (self.announcements.borrow(), self.silent_followers.lock());
         let mut routes = Vec::new();
-        for (follower, replica) in self.configured.iter().enumerate() {
+        for follower in 0..self.configured.len() {
             if follower != index
                 && announcements[follower].leader.as_ref() == Some(&self.configured[index].name)
             {
@@ -193,7 +230,7 @@ impl ReplicaAddresses {
                 let mut delay = rank.map_or(Duration::ZERO, |rank| {
                     SILENT_FOLLOWER_DELAY + NEXT_ADDRESS_DELAY * rank as u32
                 });
-                for address in list_addresses(replica, &announcements) {
+                for address in self.list_replica_addresses(follower, &announcements) {
                     routes.push((follower, address, delay));
                     delay += NEXT_ADDRESS_DELAY;
                 }
@@ -221,7 +258,7 @@ impl ReplicaAddresses {
         let ((socket, follower), _) = select_ok(attempts).await.ok()?;
         // A handshake that stalls may be cancelled before it fails.
         self.set_follower_silent(follower, true);
-        let connection = start_session_tls(&self.endpoint, socket).await.ok()?;
+        let connection = self.start_tls(socket).await.ok()?;
         self.set_follower_silent(follower, false);
         self.was_tunneled.lock()[index] = true;
         Some(ReplicaConnection {
@@ -237,19 +274,27 @@ impl ReplicaAddresses {
         index: usize,
         has_socket: &AtomicBool,
     ) -> Result<Connection, Error> {
-        let addresses = list_addresses(&self.configured[index], &self.announcements.borrow());
+        let addresses = self.list_replica_addresses(index, &self.announcements.borrow());
         let attempts = (0..).zip(addresses).map(|(rank, address)| async move {
             if rank > 0 {
                 sleep(NEXT_ADDRESS_DELAY * rank).await;
             }
             let socket = open_socket(&address).await?;
             has_socket.store(true, Ordering::Relaxed);
-            start_session_tls(&self.endpoint, socket).await
+            self.start_tls(socket).await
         });
         let (connection, _) = select_ok(attempts.map(FutureExt::boxed)).await?;
         self.unreachable_since.lock()[index] = None;
         self.was_tunneled.lock()[index] = false;
         Ok(connection)
+    }
+
+    /// Opens a session connection on `socket`.
+    async fn start_tls(&self, socket: TcpStream) -> Result<Connection, Error> {
+        let connect = (self.endpoint).start_tls(socket, self.service, MAX_FRAME_BYTES);
+        timeout(IDLE_TIMEOUT, connect)
+            .await
+            .unwrap_or(Err(Error::Idle(IDLE_TIMEOUT)))
     }
 }
 
@@ -259,24 +304,17 @@ fn list_addresses(replica: &SchedulerAddress, announcements: &[Leadership]) -> V
     announcements.sort_by_key(|leadership| Reverse((leadership.term, leadership.is_serving)));
     let announced =
         (announcements.iter()).filter_map(|leadership| leadership.addresses.get(&replica.name));
-    let mut addresses = Vec::new();
-    for address in announced.chain([&replica.address]) {
-        if !addresses.contains(address) {
-            addresses.push(address.clone());
-        }
-    }
-    addresses
+    collect_distinct(announced.chain([&replica.address]))
 }
 
-/// Opens a session connection on `socket`.
-pub(super) async fn start_session_tls(
-    endpoint: &Endpoint,
-    socket: TcpStream,
-) -> Result<Connection, Error> {
-    let connect = endpoint.start_tls(socket, Service::Session, MAX_FRAME_BYTES);
-    timeout(IDLE_TIMEOUT, connect)
-        .await
-        .unwrap_or(Err(Error::Idle(IDLE_TIMEOUT)))
+fn collect_distinct<'a>(addresses: impl Iterator<Item = &'a String>) -> Vec<String> {
+    let mut distinct = Vec::new();
+    for address in addresses {
+        if !distinct.contains(address) {
+            distinct.push(address.clone());
+        }
+    }
+    distinct
 }
 
 #[cfg(test)]

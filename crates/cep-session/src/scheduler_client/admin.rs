@@ -133,7 +133,7 @@ async fn call_replica(
 ) -> Result<Option<AdminReply>, Error> {
     let exchange = async {
         let mut connection = endpoint
-            .connect_resolved(addresses, Service::Session, MAX_FRAME_BYTES)
+            .connect_resolved(addresses, Service::PrioritySession, MAX_FRAME_BYTES)
             .await?;
         // The first read reports a rejected credential, which a write could mask with a reset.
         connection.reader.read::<FromScheduler>().await?;

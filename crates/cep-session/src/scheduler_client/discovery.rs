@@ -1,5 +1,6 @@
 //! The task that opens the links which the [`Locator`] asks for, and publishes the leader's.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +11,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::addresses::ReplicaAddresses;
+use super::direct_links::DirectLinkUsers;
 use super::leader_view::{LeaderLink, LeaderView};
 use super::link::{Link, run_link};
 use super::locator::{Announcement, Locator};
-use super::proxy::follow_agent;
+use super::proxy::{follow_agent, wait_for_agent};
 use crate::Error;
 use crate::agent::Agent;
 
@@ -59,31 +61,55 @@ struct Discovery {
 pub(super) fn start_discovery(
     addresses: Arc<ReplicaAddresses>,
     agent: Option<Agent>,
+    users: DirectLinkUsers,
 ) -> watch::Receiver<LeaderView> {
     let (sender, receiver) = watch::channel(LeaderView::default());
-    let schedulers = addresses.configured();
-    let discovery = Discovery {
-        observations: schedulers.iter().map(|_| None).collect(),
-        locator: Locator::new(schedulers.len(), rand::random()),
-        addresses,
-        origin: Instant::now(),
-        tasks: JoinSet::new(),
-        final_rejection: None,
-    };
-    tokio::spawn(discovery.run(ViewSender(sender), agent));
+    let view = ViewSender(sender);
+    tokio::spawn(async move {
+        tokio::select! {
+            () = view.0.closed() => {}
+            never = follow_leaders(&addresses, agent.as_ref(), &users, &view.0) => match never {},
+        }
+        drop(view);
+    });
     receiver
 }
 
-impl Discovery {
-    async fn run(mut self, view_sender: ViewSender, agent: Option<Agent>) {
-        let view = &view_sender.0;
-        if let Some(agent) = agent {
-            tokio::select! {
-                () = follow_agent(&agent, &self.addresses, view) => {}
-                () = view.closed() => return,
-            }
-            self.origin = Instant::now();
+/// Publishes the leader's link in `view`. That is the link through `agent` whenever possible.
+async fn follow_leaders(
+    addresses: &Arc<ReplicaAddresses>,
+    agent: Option<&Agent>,
+    users: &DirectLinkUsers,
+    view: &watch::Sender<LeaderView>,
+) -> Infallible {
+    let Some(agent) = agent else {
+        return Discovery::new(addresses.clone()).run(view).await;
+    };
+    loop {
+        follow_agent(agent, addresses, users, view).await;
+        tokio::select! {
+            never = Discovery::new(addresses.clone()).run(view) => match never {},
+            () = wait_for_agent(agent, addresses, users) => {}
         }
+        let direct = view.send_replace(LeaderView::default());
+        direct.links.iter().for_each(|link| link.close());
+    }
+}
+
+impl Discovery {
+    fn new(addresses: Arc<ReplicaAddresses>) -> Self {
+        let schedulers = addresses.configured();
+        Self {
+            observations: schedulers.iter().map(|_| None).collect(),
+            locator: Locator::new(schedulers.len(), rand::random()),
+            addresses,
+            origin: Instant::now(),
+            tasks: JoinSet::new(),
+            final_rejection: None,
+        }
+    }
+
+    async fn run(mut self, view: &watch::Sender<LeaderView>) -> Infallible {
         let (sender, mut observations) = mpsc::unbounded_channel();
         loop {
             if let Some((link, _)) = self.get_leader() {
@@ -101,7 +127,6 @@ impl Discovery {
                 }
                 () = sleep_until(self.origin + timeout.unwrap_or(Duration::ZERO)), if timeout.is_some() => {}
                 Some(_) = self.tasks.join_next() => {}
-                () = view.closed() => return,
             }
         }
     }

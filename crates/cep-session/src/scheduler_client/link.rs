@@ -11,7 +11,7 @@ use cep_messages::session::{
     MAX_CALL_WEIGHT, MAX_QUEUED_MESSAGES, NO_SESSION, Notice, Reply, Report,
     STANDBY_HEARTBEAT_INTERVAL, SessionKey, ToScheduler,
 };
-use cep_transport::{Endpoint, Error, FrameReader, write_with_heartbeats};
+use cep_transport::{Endpoint, Error, FrameReader, Service, write_with_heartbeats};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
@@ -86,14 +86,15 @@ pub(super) struct Link {
 }
 
 impl Link {
-    /// Returns a link, and the messages to send on its connection.
-    pub(super) fn new() -> (Arc<Self>, mpsc::Receiver<ToScheduler>) {
-        let (queue, outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
+    /// Returns a link with the limits of `service`, and the messages to send on its connection.
+    pub(super) fn new(service: Service) -> (Arc<Self>, mpsc::Receiver<ToScheduler>) {
+        let limit_factor = service.get_limit_factor();
+        let (queue, outgoing) = mpsc::channel(limit_factor * MAX_QUEUED_MESSAGES);
         let link = Self {
             local_ip: Mutex::new(std::net::Ipv4Addr::UNSPECIFIED.into()),
             queue,
             overflow: Notify::new(),
-            call_slots: Semaphore::new(MAX_CALL_WEIGHT / 2),
+            call_slots: Semaphore::new(limit_factor * MAX_CALL_WEIGHT / 2),
             next_call_id: AtomicU64::new(NO_SESSION + 1),
             pending_calls: Mutex::new(Some(FxHashMap::default())),
             routes: Mutex::default(),
@@ -305,7 +306,7 @@ pub(super) async fn run_link(
         sleep(min_tunnel_duration).await;
         addresses.wait_for_direct_path(index).await;
     };
-    let (link, mut outgoing) = Link::new();
+    let (link, mut outgoing) = Link::new(connection.service);
     link.set_local_ip(connection.local_address.ip());
     let heartbeat = ToScheduler::Report(NO_SESSION, Report::Heartbeat);
     let get_interval = || link.get_heartbeat_interval();
@@ -332,7 +333,7 @@ pub(super) async fn run_link(
         }
         () = direct_path, if is_tunneled => Ok(()),
         () = link.wait_for_overflow() => {
-            Err(std::io::Error::other(format!("{MAX_QUEUED_MESSAGES} messages are unsent")).into())
+            Err(std::io::Error::other(format!("{} messages are unsent", link.queue.max_capacity())).into())
         }
     };
     link.close();

@@ -20,9 +20,9 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::SchedulerClient;
 use super::addresses::{ReplicaAddresses, ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
 use super::link::{Channel, Route};
+use super::{DirectLinkGuard, SchedulerClient};
 
 /// The lowest rate of a replica's clock relative to this one.
 const MIN_CLOCK_RATE: f64 = 0.999;
@@ -49,6 +49,8 @@ fn has_queue(stream: &SharedStream) -> std::io::Result<bool> {
 /// The liveness queries of one receiver.
 pub struct LivenessWatcher {
     client: SchedulerClient,
+    /// An agent forwards no query.
+    direct_links: Option<DirectLinkGuard>,
     /// The channel to each replica, and the number of nodes that the replica watches for it.
     watches: Vec<(Channel, usize)>,
     sender: mpsc::UnboundedSender<LivenessReply>,
@@ -60,16 +62,22 @@ impl LivenessWatcher {
         let (sender, replies) = mpsc::unbounded_channel();
         Self {
             client,
+            direct_links: None,
             watches: Vec::new(),
             sender,
             replies,
         }
     }
 
+    /// Releases its state at the replicas, and lets the client return to its agent, until the next query.
+    pub fn suspend(&mut self) {
+        (self.watches, self.direct_links) = (Vec::new(), None);
+    }
+
     /// Sends `query` to each replica that has a connection, without the watched nodes that an
     /// earlier query has carried there. Returns the number of those replicas.
     pub fn send_query(&mut self, query: &LivenessQuery) -> usize {
-        self.client.leave_agent();
+        (self.direct_links).get_or_insert_with(|| self.client.require_direct_links());
         let mut previous = std::mem::take(&mut self.watches);
         for link in &self.client.view.borrow().links {
             let mut existing = previous.extract_if(.., |(open, _)| Arc::ptr_eq(&open.link, link));

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod admin;
+mod direct_links;
 mod discovery;
 mod epoch;
 mod epoch_file;
@@ -26,13 +27,15 @@ use cep_layout::{Hash, Location, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::operation::{Attempt, OperationId};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Reply};
-use cep_transport::{Config, Endpoint, GrantCoverage, SchedulerAddress};
+use cep_transport::{Config, Endpoint, GrantCoverage, SchedulerAddress, Service};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
 use addresses::ReplicaAddresses;
 pub use admin::{ClusterStatus, ReplicaEntry, get_cluster_status};
+pub use direct_links::DirectLinkGuard;
+use direct_links::DirectLinkUsers;
 pub use epoch_file::EpochFile;
 pub use liveness::LivenessWatcher;
 pub use session::{Session, SessionEnd, SessionEvent};
@@ -60,6 +63,7 @@ pub struct SchedulerClient {
     /// What a session tells each leader about this host.
     location: Location,
     agent: Option<Agent>,
+    direct_link_users: DirectLinkUsers,
     /// See [`Self::bind_digest`].
     bound_digests: Arc<Mutex<HashMap<VersionName, Hash>>>,
 }
@@ -87,29 +91,48 @@ impl SchedulerClient {
     /// Starts to connect to the cluster of `config`. Must be called within a tokio runtime.
     pub fn new(config: &Config) -> Result<Self, Error> {
         let endpoint = Endpoint::new(config).map_err(Error::other)?;
-        Ok(Self::with_endpoint(config, endpoint))
+        Ok(Self::with_agent(config, endpoint, Service::Session, None))
     }
 
-    /// Like [`Self::new`], with an `endpoint` that was already built from `config`.
+    /// Like [`Self::new`], for a node or an agent, whose connections have priority. `endpoint` was built from
+    /// `config`.
     pub fn with_endpoint(config: &Config, endpoint: Endpoint) -> Self {
-        Self::with_agent(config, endpoint, None)
+        Self::with_agent(config, endpoint, Service::PrioritySession, None)
     }
 
     /// Like [`Self::new`], for a task. It reaches the leader through the agent of its host, if `options`
     /// allow that and there is one.
     pub fn for_task(config: &Config, options: &crate::PeerOptions) -> Result<Self, Error> {
         let endpoint = Endpoint::new(config).map_err(Error::other)?;
-        Ok(
-            Self::with_agent(config, endpoint, Agent::new(config, options))
-                .with_location(options.location.clone()),
+        Ok(Self::with_agent(
+            config,
+            endpoint,
+            Service::Session,
+            Agent::new(config, options),
         )
+        .with_location(options.location.clone()))
     }
 
-    fn with_agent(config: &Config, endpoint: Endpoint, agent: Option<Agent>) -> Self {
-        let addresses = Arc::new(ReplicaAddresses::new(endpoint, config.schedulers.clone()));
+    fn with_agent(
+        config: &Config,
+        endpoint: Endpoint,
+        service: Service,
+        agent: Option<Agent>,
+    ) -> Self {
+        let addresses = Arc::new(ReplicaAddresses::new(
+            endpoint,
+            config.schedulers.clone(),
+            service,
+        ));
+        let direct_link_users = DirectLinkUsers::default();
         Self {
-            view: discovery::start_discovery(addresses.clone(), agent.clone()),
+            view: discovery::start_discovery(
+                addresses.clone(),
+                agent.clone(),
+                direct_link_users.clone(),
+            ),
             agent,
+            direct_link_users,
             addresses,
             shared_budget: None,
             location: Location::default(),
@@ -130,9 +153,14 @@ impl SchedulerClient {
         self.agent.as_ref()
     }
 
-    /// Makes this client and its clones connect to the replicas by themselves from now on.
-    pub fn leave_agent(&self) {
-        self.addresses.agent_departure.notify_one();
+    /// Makes this client and its clones connect to the replicas by themselves, while the result exists.
+    pub fn require_direct_links(&self) -> DirectLinkGuard {
+        self.direct_link_users.add_user()
+    }
+
+    /// Makes it also try the addresses of the replicas that `other`, a client of the same cluster, knows.
+    pub fn add_addresses_of(&self, other: &Self) {
+        self.addresses.add_forwarded(&other.addresses.list_known());
     }
 
     /// Makes this client and its clones refuse the name of `version` if it ever has another digest,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_messages::session::{CallError, FromScheduler, ToScheduler};
+use cep_messages::session::{CallError, FromScheduler, MAX_SESSIONS_PER_CONNECTION, ToScheduler};
 use cep_transport::{Error, GrantCoverage, KnownGrants};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -26,6 +26,10 @@ impl SchedulerClient {
         mut reader: AgentReader,
         mut writer: AgentWriter,
     ) -> Result<(), Error> {
+        self.addresses
+            .add_forwarded(&reader.read::<Vec<_>>().await?);
+        let (mut announcements, mut sent_addresses) =
+            (self.addresses.watch_announcements(), Vec::new());
         let (mut view, mut leader) = (self.view.clone(), None::<Arc<LeaderLink>>);
         let (sender, mut notices) = mpsc::unbounded_channel();
         let (mut channels, mut calls) = (FxHashMap::<_, Channel>::default(), JoinSet::new());
@@ -38,6 +42,7 @@ impl SchedulerClient {
         let mut removals = self.endpoint().watch_removals();
         removals.mark_changed();
         view.mark_changed();
+        announcements.mark_changed();
         grants.mark_changed();
         loop {
             let message = tokio::select! {
@@ -51,6 +56,14 @@ impl SchedulerClient {
                     FromProxy::Forwarded(FromScheduler::Grants { grants: known.table.list_changes(&omitted), is_complete })
                 }
                 Ok(()) = removals.changed() => FromProxy::Forwarded(FromScheduler::Removals(removals.borrow_and_update().clone())),
+                Ok(()) = announcements.changed() => {
+                    let known = self.addresses.list_known();
+                    if known == sent_addresses {
+                        continue;
+                    }
+                    sent_addresses.clone_from(&known);
+                    FromProxy::Addresses(known)
+                }
                 Ok(()) = view.changed() => {
                     let view = view.borrow_and_update();
                     if leader.as_ref().zip(view.leader.as_ref()).is_some_and(|(old, new)| Arc::ptr_eq(old, new)) {
@@ -78,6 +91,11 @@ impl SchedulerClient {
                             link.send(ToScheduler::Call { id: UNAWAITED_CALL_ID, call });
                         }
                         (ToScheduler::Call { id, call }, Some(link)) if call.get_attached_subject().is_some() => {
+                            if channels.len() >= MAX_SESSIONS_PER_CONNECTION && !channels.contains_key(&id) {
+                                let result = Err(CallError::from_session_limit(MAX_SESSIONS_PER_CONNECTION));
+                                let _ = sender.send(FromScheduler::Reply { id, result });
+                                continue;
+                            }
                             let open = || link.open_channel(Route::Task(id, sender.clone()));
                             let id = channels.entry(id).or_insert_with(open).key;
                             link.send(ToScheduler::Call { id, call });

@@ -1,7 +1,7 @@
 //! The receiver of an agent: evictions, and the loss of a holder whose bytes are in its cache.
 
 use super::*;
-use crate::monitor::QUERY_INTERVAL;
+use crate::monitor::{Handover, HolderEvidence, QUERY_INTERVAL};
 use crate::worker::reporter::ReportKind;
 
 /// Returns the receiver of an agent that has cached everything, and whose tasks have ended long ago.
@@ -27,9 +27,27 @@ fn create_watching_task() -> Scenario {
     let mut scenario = Scenario::new();
     scenario.worker.delegate_pulls();
     scenario.set_fault(1, Fault::Dead);
-    scenario.run(SUSPICION_TIMEOUT + Duration::from_secs(1), &serve_all);
-    (scenario.worker).start_watching(scenario.now, Duration::from_secs(1));
+    scenario.run(SUSPICION_TIMEOUT, &serve_all);
+    let positions = scenario.worker.coverage.positions.get_segment(1).unwrap();
+    let evidence = HolderEvidence {
+        silence: SUSPICION_TIMEOUT,
+        unsupported: positions.get_range().into(),
+        overdue_nodes: vec![NodeId(1)],
+        ..HolderEvidence::default()
+    };
+    let mut handover = Handover::new(scenario.now, Duration::ZERO);
+    while handover.collect_due_positions(scenario.now).is_empty() {
+        scenario.run(Duration::from_secs(1), &serve_all);
+        handover.add_evidence(scenario.now, evidence.clone(), true);
+    }
+    (scenario.worker).start_watching(scenario.now, handover.get_evidence(scenario.now));
     scenario
+}
+
+/// Returns the cached positions that a task lacks, and that have no holder.
+fn get_unsupported_cached(scenario: &Scenario) -> RangeSet {
+    let evidence = scenario.worker.get_holder_evidence().unwrap_or_default();
+    (evidence.unsupported).subtract(&scenario.worker.get_unsupported())
 }
 
 #[test]
@@ -38,13 +56,13 @@ fn agent_notices_the_death_of_the_holder_of_cached_bytes() {
     scenario.worker.set_demand(demand);
     for _ in 0..200 {
         scenario.run(Duration::from_millis(100), &serve_all);
-        assert!(scenario.worker.get_unsupported_cached().is_empty());
+        assert!(get_unsupported_cached(&scenario).is_empty());
     }
 
     scenario.set_fault(1, Fault::Dead);
     scenario.run(SUSPICION_TIMEOUT + Duration::from_secs(1), &serve_all);
 
-    assert!(!scenario.worker.get_unsupported_cached().is_empty());
+    assert!(!get_unsupported_cached(&scenario).is_empty());
     assert!(scenario.worker.get_unsupported().is_empty());
 }
 
@@ -57,7 +75,7 @@ fn agent_notices_the_deletion_of_cached_bytes() {
     scenario.absences.leaves = vec![(1, Absence::NotHeld, (0..FILE_BYTES).into())];
     scenario.run(2 * QUERY_INTERVAL, &serve_all);
 
-    assert!(!scenario.worker.get_unsupported_cached().is_empty());
+    assert!(!get_unsupported_cached(&scenario).is_empty());
 }
 
 #[test]
@@ -70,7 +88,7 @@ fn report_of_a_task_stays_pending_and_outlasts_its_agent() {
     let pull_count = scenario.count_actions(|action| matches!(action, Action::Pull(_)));
     assert_eq!(pull_count, 0);
 
-    (scenario.worker).end_delegation(scenario.now, Duration::ZERO);
+    (scenario.worker).end_delegation(scenario.now, Default::default());
     scenario.worker.handle_attached();
 
     scenario.assert_report_stays(Duration::from_secs(10));
@@ -120,4 +138,30 @@ fn eviction_causes_a_snapshot_only_if_a_task_needs_the_evicted_leaves() {
     assert_eq!(scenario.worker.coverage.get_missing(), remaining);
     assert!(set_needed(&mut scenario, all));
     assert!(scenario.worker.coverage.get_missing().count() > remaining.count());
+}
+
+#[test]
+fn task_that_waits_for_its_turn_at_a_receiving_agent_is_not_stalled() {
+    let mut scenario = Scenario::new();
+    scenario.worker.delegate_pulls();
+    // The agent is waiting for a holder of another task.
+    let (reason, nodes) = (StallReason::SlowSource, vec![NodeId(9)]);
+    let stall = Stall { reason, nodes };
+    let mut run_minute = |get_idle_time: &dyn Fn(u64) -> u64| {
+        for time_s in 0..60 {
+            let idle_time = Some(Duration::from_secs(get_idle_time(time_s)));
+            (scenario.worker).handle_agent_status(scenario.now, stall.clone(), None, idle_time);
+            scenario.run(Duration::from_secs(1), &serve_all);
+        }
+        scenario.worker.get_idle_time()
+    };
+    assert!(run_minute(&|_| 1) < STALL_THRESHOLD);
+    assert!(run_minute(&|time_s| time_s) >= STALL_THRESHOLD);
+    assert_eq!(scenario.worker.describe_stall().reason, StallReason::Queued);
+}
+
+#[test]
+fn receiver_of_an_agent_never_waits_for_an_output() {
+    let (scenario, _) = create_idle_receiver();
+    assert_eq!(scenario.worker.describe_stall().reason, StallReason::Queued);
 }

@@ -238,3 +238,19 @@ fn report_does_not_end_a_request_while_a_response_is_being_stored() {
         Some(Completion::Unavailable)
     );
 }
+
+#[test]
+fn loss_is_not_confirmed_while_a_relay_that_is_not_silent_owes_an_answer() {
+    let mut scenario = Scenario::new();
+    scenario.set_fault(1, Fault::Dead);
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.assign(2, SECOND_CELLS, &[2]);
+    let defer_at_relay = |source, block: &_| serve_all(source, block).filter(|_| source != 2);
+    scenario.wait_for_report(&defer_at_relay);
+    scenario.run(Duration::from_secs(30), &defer_at_relay);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Pending);
+
+    scenario.set_fault(2, Fault::Paused);
+    scenario.run(SUSPICION_TIMEOUT + Duration::from_secs(1), &defer_at_relay);
+    assert_eq!(scenario.worker.get_report_state(), ReportState::Confirmed);
+}

@@ -609,6 +609,7 @@ impl Scenario {
         let Some(outcomes) = outcomes.collect::<Option<Vec<_>>>() else {
             return;
         };
+        self.record_unshared_reply(node, address, Some(self.now));
         if self.record_outcomes(node, address, &blocks, &outcomes)
             && self
                 .connections
@@ -617,8 +618,8 @@ impl Scenario {
         {
             self.connections.remove(&address);
             self.worker.handle_source_failure(address);
+            self.record_unshared_reply(node, address, Some(self.now));
         }
-        self.record_unshared_reply(node, address, Some(self.now));
     }
 
     fn answer_pull(&mut self, pull: &PlannedPull, behavior: Behavior) {
