@@ -1,6 +1,7 @@
-"""A writable FUSE filesystem. Usage: blocking_filesystem.py SOURCE_DIRECTORY MOUNT_POINT FLAG_PATH
+"""A writable FUSE filesystem. Usage: blocking_filesystem.py SOURCE_DIRECTORY MOUNT_POINT FLAG_PATH [--statfs]
 
 While FLAG_PATH exists, the operations that it names block. A number in it limits that delay, in seconds.
+Only with `--statfs` does it report free space.
 """
 
 import os
@@ -10,8 +11,9 @@ from pathlib import Path
 
 import fuse
 
-SOURCE_DIRECTORY, MOUNT_POINT, FLAG_PATH = sys.argv[1:]
+SOURCE_DIRECTORY, MOUNT_POINT, FLAG_PATH = sys.argv[1:4]
 STAT_FIELDS = ["st_atime", "st_ctime", "st_gid", "st_mode", "st_mtime", "st_nlink", "st_size", "st_uid", "st_ino"]
+STATFS_FIELDS = ["f_bavail", "f_bfree", "f_blocks", "f_bsize", "f_favail", "f_ffree", "f_files", "f_frsize", "f_namemax"]
 
 
 def is_blocked(operation, elapsed_s):
@@ -34,6 +36,10 @@ class BlockingFilesystem(fuse.Operations):
     def getattr(self, path, descriptor=None):
         status = os.lstat(path)
         return {field: getattr(status, field) for field in STAT_FIELDS}
+
+    def statfs(self, path):
+        status = os.statvfs(SOURCE_DIRECTORY)
+        return {field: getattr(status, field) for field in STATFS_FIELDS if "--statfs" in sys.argv}
 
     def readdir(self, path, descriptor):
         return [".", "..", *os.listdir(path)]

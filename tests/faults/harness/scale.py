@@ -41,13 +41,13 @@ def read_memory_bytes(process, field="VmRSS"):
         return next(int(line.split()[1]) << 10 for line in file if line.startswith(field))
 
 
-def mount_blocking_filesystem(cluster, name):
+def mount_blocking_filesystem(cluster, name, *options):
     """Mount `blocking_filesystem.py` at `name` in the cluster's directory, and return its flag path."""
     source, mount_point, flag_path = (cluster.directory / f"{name}{x}" for x in (".source", "", ".flag"))
     source.mkdir()
     mount_point.mkdir()
     script = Path(__file__).with_name("blocking_filesystem.py")
-    cluster.processes[name] = subprocess.Popen([PYTHON, script, source, mount_point, flag_path])
+    cluster.processes[name] = subprocess.Popen([PYTHON, script, source, mount_point, flag_path, *options])
     wait_until(mount_point.is_mount, "mount")
     atexit.register(subprocess.run, ["umount", "--lazy", mount_point])
     return flag_path
