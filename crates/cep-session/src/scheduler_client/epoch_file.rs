@@ -11,8 +11,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::SchedulerClient;
 use crate::save_changes;
 
-/// The name of the file in a node's data directory and in a download's state directory.
-const FILE_NAME: &str = "cluster-epoch";
+/// The files in a node's data directory and in a download's state directory. Each has the epoch, because
+/// a process that has lost it would accept the schedulers that a recovery has replaced.
+const FILE_NAMES: [&str; 2] = ["cluster-epoch", "cluster-epoch.mirror"];
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -20,35 +21,42 @@ const FORMAT_VERSION: u8 = 1;
 #[derive(Clone)]
 pub struct EpochFile {
     client: SchedulerClient,
-    path: PathBuf,
+    paths: [PathBuf; 2],
 }
 
 impl EpochFile {
     pub fn new(client: &SchedulerClient, directory: &Path) -> Self {
         Self {
             client: client.clone(),
-            path: directory.join(FILE_NAME),
+            paths: FILE_NAMES.map(|name| directory.join(name)),
         }
     }
 
     /// Makes the client refuse the schedulers that precede the stored epoch. Blocks.
     pub fn load(&self) {
-        match self.read_epoch() {
-            Ok(epoch) => self.client.addresses.known_epoch().adopt_epoch(epoch),
-            Err(error) => tracing::warn!("ignoring the cluster epoch in {:?}: {error}", self.path),
+        for path in &self.paths {
+            match self.read_epoch(path) {
+                Ok(epoch) => self.client.addresses.known_epoch().adopt_epoch(epoch),
+                Err(error) => tracing::warn!("ignoring the cluster epoch in {path:?}: {error}"),
+            }
         }
     }
 
-    /// Durably stores the client's epoch, if the file has an earlier one. Blocks.
+    /// Durably stores the client's epoch in each file that has an earlier one. Blocks.
     pub fn save(&self) -> io::Result<()> {
         let epoch = self.client.addresses.known_epoch().get();
-        if epoch.number == 0 || epoch.number <= self.read_epoch().unwrap_or_default().number {
-            return Ok(());
-        }
-        let body = cep_messages::encode(&(self.client.endpoint().get_authority(), epoch));
-        let mut record = Vec::new();
-        append_record(&mut record, &[&[FORMAT_VERSION], &body]);
-        replace_file(&self.path, |file| io::Write::write_all(file, &record)).map(drop)
+        let save_copy = |path: &PathBuf| {
+            if epoch.number == 0 || epoch.number <= self.read_epoch(path).unwrap_or_default().number
+            {
+                return Ok(());
+            }
+            let body = cep_messages::encode(&(self.client.endpoint().get_authority(), epoch));
+            let mut record = Vec::new();
+            append_record(&mut record, &[&[FORMAT_VERSION], &body]);
+            replace_file(path, |file| io::Write::write_all(file, &record)).map(drop)
+        };
+        let [first, second] = self.paths.each_ref().map(save_copy);
+        first.and(second)
     }
 
     /// Stores the client's epoch, and each later one, until the result is dropped.
@@ -61,8 +69,8 @@ impl EpochFile {
     }
 
     /// Returns the first epoch if there is no file, or if it belongs to another cluster.
-    fn read_epoch(&self) -> io::Result<Epoch> {
-        let Some(bytes) = ignore_not_found(std::fs::read(&self.path))? else {
+    fn read_epoch(&self, path: &Path) -> io::Result<Epoch> {
+        let Some(bytes) = ignore_not_found(std::fs::read(path))? else {
             return Ok(Epoch::default());
         };
         let body = parse_record(&bytes).and_then(|body| body.strip_prefix(&[FORMAT_VERSION]));

@@ -169,3 +169,20 @@ fn epoch_beyond_the_limit_is_refused() {
         .expect_failure(2, &["exceed the limit"]);
     assert_eq!(get_replica_status(&cluster, "scheduler-0")["epoch"], "0");
 }
+
+#[test]
+fn node_with_one_damaged_epoch_file_refuses_restored_schedulers() {
+    let cluster = start_cluster(1);
+    back_up_disks(&cluster, "backup");
+    let epoch = run_recovery(&cluster, "");
+    let mirror = cluster.get_path("cluster/node-0/cluster-epoch.mirror");
+    wait_until("the node's epoch", || mirror.exists());
+    cluster.kill("node-0");
+    restore_disk(&cluster, "backup", "scheduler-0");
+
+    cluster.write_file("cluster/node-0/cluster-epoch", "damaged");
+
+    let _replica = start_replica(&cluster, "scheduler-0", "");
+    let _node = (cluster.cep("node --data cluster/node-0 --config cluster/node.toml")).spawn();
+    wait_for_refusal(&cluster, "scheduler-0", "node", &epoch);
+}

@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 
 use cep_core::recovery::LogHistory;
 use cep_core::state::ClusterState;
-use cep_messages::DecodeError;
 use cep_messages::log::{Command, CommandResult};
 use cep_messages::raft::ReplicaId;
-use cep_messages::session::CallError;
 use openraft::{EntryPayload, StoredMembership};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -72,7 +70,7 @@ impl AppliedState {
     pub(super) fn apply(
         &mut self,
         entry: Entry,
-        command: Option<Result<Command, DecodeError>>,
+        command: Option<Command>,
     ) -> Option<CommandResult> {
         self.meta.last_log_id = Some(entry.log_id);
         extend_history(&mut self.history, &entry);
@@ -90,10 +88,6 @@ impl AppliedState {
                 self.credential_names.insert(id, name);
             }
         }
-        Some(match command? {
-            Ok(command) => self.cluster.apply(entry.log_id.index, command),
-            // Every replica reaches the same result, whereas stopping would stop them all.
-            Err(error) => Err(CallError::Invalid(format!("invalid log command: {error}"))),
-        })
+        Some(self.cluster.apply(entry.log_id.index, command?))
     }
 }

@@ -8,7 +8,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cep_core::catalog::SealedContent;
-use cep_messages::DecodeError;
 use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::{Change, Command};
 use futures_util::{Stream, TryStreamExt};
@@ -30,11 +29,18 @@ type Snapshot = SnapshotOf<TypeConfig, SnapshotData>;
 const SNAPSHOT_PIECE_BYTES: usize = 1 << 20;
 
 /// Returns the command of the cluster state in `entry`, if it has one.
-fn decode_command(entry: &Entry) -> Option<Result<Command, DecodeError>> {
-    match &entry.payload {
-        EntryPayload::Normal(LogCommand::Application(bytes)) => Some(cep_messages::decode(bytes)),
-        _ => None,
-    }
+///
+/// An error stops the replica. If it skipped the entry, its next snapshot would lose that change for good.
+fn decode_command(entry: &Entry) -> io::Result<Option<Command>> {
+    let EntryPayload::Normal(LogCommand::Application(bytes)) = &entry.payload else {
+        return Ok(None);
+    };
+    cep_messages::decode(bytes).map(Some).map_err(|error| {
+        io::Error::other(format!(
+            "cannot decode log entry {}: {error}; start the release that has written it",
+            entry.log_id.index
+        ))
+    })
 }
 
 /// A handle to the replicated state and its snapshot.
@@ -113,11 +119,10 @@ impl Shared {
                 EntryPayload::Normal(LogCommand::ClusterMetadata(_))
             );
             // Decoding a manifest can take seconds, during which readers must not wait for the lock.
-            let command = decode_command(&entry);
+            let command = decode_command(&entry)?;
             let _content = command
-                .iter()
-                .flatten()
-                .find_map(|command| self.prepare_seal(command));
+                .as_ref()
+                .and_then(|command| self.prepare_seal(command));
             let marked_term = get_marker(&entry).map_or(0, |marker| marker.term);
             let result = self.state.write().apply(entry, command);
             self.marked_term.fetch_max(marked_term, Relaxed);

@@ -1,6 +1,8 @@
 //! A replica's files across restarts and damage.
 
 use bytes::Bytes;
+use cep_layout::NodeId;
+use cep_messages::log::Command;
 use openraft::{
     RaftLogReader, RaftSnapshotBuilder,
     storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine},
@@ -26,7 +28,9 @@ fn create_owner(replica_count: usize) -> Owner {
 fn create_entry(term: u64, index: u64) -> Entry {
     Entry {
         log_id: LogId::new(Vote::new(term, 0).leader_id, index),
-        payload: EntryPayload::Normal(LogCommand::Application(Bytes::from_static(b"command"))),
+        payload: EntryPayload::Normal(LogCommand::Application(
+            cep_messages::encode(&Command::ForgetNode(NodeId(u64::MAX))).into(),
+        )),
     }
 }
 
@@ -372,4 +376,23 @@ async fn an_applied_move_diverges_from_a_log_that_has_continued_without_it() {
         let history = fixture.open().unwrap().get_history();
         assert_eq!(history.diverges_from(&restored), is_applied);
     }
+}
+
+#[tokio::test]
+async fn undecodable_entry_is_not_skipped() {
+    let fixture = Fixture::new(1).await;
+    let mut storage = fixture.open().unwrap();
+    let entry = Entry {
+        payload: EntryPayload::Normal(LogCommand::Application(Bytes::from_static(b"\x7f"))),
+        ..create_entry(1, 1)
+    };
+
+    let entries = futures_util::stream::iter([Ok((entry, None))]);
+    let error = storage.state_machine.apply(entries).await.unwrap_err();
+
+    assert!(
+        error.to_string().contains("cannot decode log entry 1"),
+        "{error}"
+    );
+    assert_eq!(storage.state_machine.applied_state().await.unwrap().0, None);
 }
