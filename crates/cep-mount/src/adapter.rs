@@ -142,9 +142,16 @@ impl fuser::Filesystem for Adapter {
         reply: ReplyAttr,
     ) {
         // The kernel repeats only a call with a path.
-        let thread_id = handle.is_none().then_some(request.pid());
+        let (thread_id, has_path) = (request.pid(), handle.is_none());
         let get = |filesystem: Arc<Filesystem>| async move {
-            filesystem.get_attributes(thread_id, number).await
+            let result = filesystem
+                .get_attributes(has_path.then_some(thread_id), number)
+                .await;
+            // The other calls are seeks, and reads through the page cache.
+            if let (Err(error), false) = (&result, has_path) {
+                filesystem.handle_read_error(thread_id, *error).await;
+            }
+            result
         };
         self.run_operation(get, |_, result| match result {
             Ok((attributes, is_cacheable)) => {
@@ -196,15 +203,11 @@ impl fuser::Filesystem for Adapter {
     ) {
         let request = convert_request(request);
         let read = |filesystem: Arc<Filesystem>| async move {
-            // A substitute has no open file.
-            let file = filesystem.files.get(handle).ok_or(Errno::EIO)?;
             let range = offset..offset.saturating_add(size.into());
             // The reads of the page cache have no lock owner.
-            let result = file
-                .read(&filesystem.waits, request, range, lock_owner.is_some())
-                .await;
-            filesystem.record_read();
-            result
+            filesystem
+                .read_file(request, handle, range, lock_owner.is_some())
+                .await
         };
         self.run_operation(read, move |filesystem, result| match result {
             Ok(parts) => {

@@ -1,9 +1,11 @@
 //! Answers the kernel's requests.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use cep_vfs::{CHECK_INTERVAL, Error, FileId, Namespace, Version};
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, ReplyDirectoryPlus,
@@ -18,6 +20,7 @@ use crate::invalidator::Invalidator;
 use crate::open_files::{OpenFiles, OpenHandle};
 use crate::reader_thread::{is_refusing_links, is_thread_hidden};
 use crate::substitutes::{Substitute, SubstituteKind, SubstituteTable};
+use crate::unchecked_readers::UncheckedReaders;
 use crate::waits::{Request, Subject, Waits, convert_error};
 
 /// How long the kernel keeps a name within a version. Names never change, and an invalid version
@@ -37,8 +40,10 @@ pub struct Filesystem {
     pub files: OpenFiles,
     pub waits: Waits,
     pub invalidator: Invalidator,
+    unchecked_readers: UncheckedReaders,
     next_handle: AtomicU64,
-    read_count: AtomicU64,
+    started_read_count: AtomicU64,
+    finished_read_count: AtomicU64,
     /// The versions that each open handle of the root lists.
     root_listings: Mutex<FxHashMap<FileHandle, Arc<[Arc<Version>]>>>,
 }
@@ -62,8 +67,10 @@ impl Filesystem {
             substitutes: SubstituteTable::default(),
             files: OpenFiles::default(),
             invalidator: Invalidator::default(),
+            unchecked_readers: UncheckedReaders::default(),
             next_handle: AtomicU64::default(),
-            read_count: AtomicU64::default(),
+            started_read_count: AtomicU64::default(),
+            finished_read_count: AtomicU64::default(),
             root_listings: Mutex::default(),
         }
     }
@@ -72,13 +79,41 @@ impl Filesystem {
         FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub fn record_read(&self) {
-        self.read_count.fetch_add(1, Ordering::Relaxed);
+    /// Ends a reader that would ignore `error`. With a timeout, the user has ruled out such readers.
+    pub async fn handle_read_error(&self, thread_id: u32, error: Errno) {
+        if !self.waits.has_timeout() {
+            Box::pin(self.unchecked_readers.handle_read_error(thread_id, error)).await;
+        }
     }
 
-    /// Returns the number of reads that have been answered.
-    pub fn count_reads(&self) -> u64 {
-        self.read_count.load(Ordering::Relaxed)
+    /// Answers the request for `range` of `handle`. It `is_direct` unless the page cache has sent it.
+    pub async fn read_file(
+        &self,
+        request: Request,
+        handle: FileHandle,
+        range: Range<u64>,
+        is_direct: bool,
+    ) -> Result<Vec<Bytes>, Errno> {
+        // A substitute has no open file.
+        let file = self.files.get(handle).ok_or(Errno::EIO)?;
+        self.started_read_count.fetch_add(1, Ordering::SeqCst);
+        let result = file
+            .read(&self.waits, request, range.clone(), is_direct)
+            .await;
+        // The failure of a read-ahead of several pages reaches no reader.
+        if let Err(error) = result
+            && (is_direct || range.end - range.start <= rustix::param::page_size() as u64)
+        {
+            self.handle_read_error(request.thread_id, error).await;
+        }
+        self.finished_read_count.fetch_add(1, Ordering::SeqCst);
+        result
+    }
+
+    /// Returns the number of reads so far, or `None` while one is in progress.
+    pub fn count_reads(&self) -> Option<u64> {
+        let count = self.finished_read_count.load(Ordering::SeqCst);
+        (count == self.started_read_count.load(Ordering::SeqCst)).then_some(count)
     }
 
     /// Waits for `attempt`, which needs a leader to look up or list `path`.

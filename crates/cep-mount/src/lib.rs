@@ -12,6 +12,7 @@ mod reader_thread;
 mod signals;
 mod split_reads;
 mod substitutes;
+mod unchecked_readers;
 mod waits;
 
 use std::io;
@@ -136,8 +137,9 @@ async fn finish_calls(filesystem: &Filesystem) {
             false if files.is_empty() => Duration::ZERO,
             false => QUIET_PERIOD,
         };
-        if !filesystem.waits.is_empty() || filesystem.count_reads() != read_count {
-            (read_count, read_at) = (filesystem.count_reads(), Instant::now());
+        let count = filesystem.count_reads();
+        if count.is_none() || count != read_count {
+            (read_count, read_at) = (count, Instant::now());
         } else if read_at.elapsed() >= quiet_period {
             return;
         }

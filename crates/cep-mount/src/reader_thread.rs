@@ -134,7 +134,8 @@ pub fn count_read_calls(thread_id: u32) -> Option<u64> {
     count?.parse().ok()
 }
 
-fn build_path(thread_id: u32, name: &str) -> Option<String> {
+/// Returns the path of the file `name` of the thread `thread_id` in `/proc`.
+pub fn build_path(thread_id: u32, name: &str) -> Option<String> {
     (thread_id != 0 && *IS_PROC_USABLE)
         .then(|| format!("/proc/{thread_id}/task/{thread_id}/{name}"))
 }

@@ -91,7 +91,7 @@ pub fn find_interruption(thread_id: u32, is_signalled: bool) -> Option<Interrupt
 }
 
 /// Ends the process of `thread_id` before it returns from its call. Returns whether that worked.
-pub fn end_reader(thread_id: u32) -> bool {
+pub fn end_reader(thread_id: u32, reason: &str) -> bool {
     // Process 1 of this namespace drops even SIGKILL.
     let Some(id) = convert_to_pid(thread_id).filter(|id| !id.is_init()) else {
         return false;
@@ -104,7 +104,7 @@ pub fn end_reader(thread_id: u32) -> bool {
         tracing::warn!("cannot send {name} to the thread {thread_id}: {error}");
         return has_thread_exited(thread_id);
     }
-    tracing::warn!("sent {name} to the thread {thread_id}, whose read would return short");
+    tracing::warn!("sent {name} to the thread {thread_id}, {reason}");
     SignalState::read(thread_id)
         .is_none_or(|state| state.find_interruption() == Some(Interruption::Fatal))
         || has_thread_exited(thread_id)

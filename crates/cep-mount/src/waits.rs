@@ -194,7 +194,9 @@ impl Waits {
                 }
                 () = wait_for_exit => Errno::ENOTCONN,
             };
-            if !may_continue_call().await || end_reader(request.thread_id) {
+            if !may_continue_call().await
+                || end_reader(request.thread_id, "whose read would return short")
+            {
                 return Err(errno);
             }
             tracing::warn!(
@@ -358,9 +360,5 @@ impl Waits {
 
     pub fn is_exiting(&self) -> bool {
         *self.is_exiting.borrow()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.requests.lock().is_empty()
     }
 }

@@ -1,5 +1,6 @@
 //! A version that this process has seen, and whether it may still be served.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, SystemTime};
 
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Error;
 use crate::file_sequence::FileSequence;
 
-/// How often the status of a version that has been used is queried. A front end may let the kernel
+/// How often the status of a version is queried while it is in use. A front end may let the kernel
 /// cache a result for this long.
 pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The use of an older status first awaits a query, as after a pause of this process.
@@ -38,8 +39,10 @@ pub struct Version {
     status: watch::Sender<Status>,
     refresh_lock: tokio::sync::Mutex<()>,
     query_slots: Arc<Semaphore>,
-    /// The first use starts the periodic queries. A version that was only listed has nothing cached.
+    /// The first use starts [`watch_status`]. A version that was only listed has nothing cached.
     first_use: Once,
+    /// Whether it has been used within the present [`CHECK_INTERVAL`].
+    is_used: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -48,6 +51,8 @@ struct Status {
     id: Result<VersionId, Error>,
     /// When the query that `id` answers was sent.
     queried_at: Instant,
+    /// The version's removal checksum at that time. `None` before the first query.
+    checksum: Option<u32>,
     /// When an answer has last arrived, or a use has stopped waiting for one.
     checked_at: Instant,
 }
@@ -60,6 +65,7 @@ impl Version {
             status: watch::Sender::new(Status {
                 id: Ok(info.get_catalog_id()),
                 queried_at: Instant::now(),
+                checksum: None,
                 checked_at: Instant::now(),
             }),
             info,
@@ -68,6 +74,7 @@ impl Version {
             refresh_lock: tokio::sync::Mutex::default(),
             query_slots: Arc::new(Semaphore::new(MAX_QUERY_COUNT)),
             first_use: Once::new(),
+            is_used: AtomicBool::new(false),
         }
     }
 
@@ -104,7 +111,8 @@ impl Version {
     /// Returns the version's current ID, unless it was removed or this credential may no longer
     /// read it. Without a leader, the last answer holds.
     pub async fn check(self: &Arc<Self>) -> Result<VersionId, Error> {
-        (self.first_use).call_once(|| drop(tokio::spawn(query_periodically(Arc::downgrade(self)))));
+        (self.first_use).call_once(|| drop(tokio::spawn(watch_status(Arc::downgrade(self)))));
+        self.is_used.store(true, Ordering::Relaxed);
         let mut status = self.status.borrow().clone();
         let max_age = match status.id {
             Ok(_) => MAX_STATUS_AGE,
@@ -119,7 +127,7 @@ impl Version {
         }
         let id = status.id?;
         if let Err(error) = self.scheduler.check_access(self.name()) {
-            self.record_answer(Instant::now(), Err(error.clone().into()));
+            self.record_answer(Instant::now(), status.checksum, Err(error.clone().into()));
             return Err(error.into());
         }
         Ok(id)
@@ -165,19 +173,31 @@ impl Version {
         let slot = self.query_slots.clone().try_acquire_owned().ok();
         let slot = slot.filter(|_| self.scheduler.is_connected())?;
         let (version, queried_at) = (self.clone(), Instant::now());
+        let checksum = Some(self.get_removal_checksum());
         Some(tokio::spawn(async move {
             match catalog::resolve(&version.scheduler, version.name(), &[]).await {
                 Err(error) if error.kind() == ErrorKind::Retry => {}
                 answer => {
                     let id = answer.map(|resolution| resolution.version.get_catalog_id());
-                    version.record_answer(queried_at, id.map_err(Error::failed));
+                    version.record_answer(queried_at, checksum, id.map_err(Error::failed));
                 }
             }
             drop(slot);
         }))
     }
 
-    fn record_answer(&self, queried_at: Instant, id: Result<VersionId, Error>) {
+    /// Returns a value that changes when the leader announces the removal of this version.
+    fn get_removal_checksum(&self) -> u32 {
+        let checksums = self.scheduler.endpoint().watch_removals();
+        checksums.borrow().get_checksum(&self.info.digest)
+    }
+
+    fn record_answer(
+        &self,
+        queried_at: Instant,
+        checksum: Option<u32>,
+        id: Result<VersionId, Error>,
+    ) {
         self.status.send_if_modified(|status| {
             if queried_at < status.queried_at {
                 return false;
@@ -189,6 +209,7 @@ impl Version {
             *status = Status {
                 id,
                 queried_at,
+                checksum,
                 checked_at: Instant::now(),
             };
             is_changed
@@ -196,13 +217,19 @@ impl Version {
     }
 }
 
-/// Keeps the status of `version` current while it is idle too. A later outage would hide a change.
-async fn query_periodically(version: Weak<Version>) {
+/// Queries the status of `version` while it is in use, or may have been removed. A later outage would
+/// hide a removal. The scheduler client itself remembers a denial and a revocation.
+async fn watch_status(version: Weak<Version>) {
     loop {
         sleep(CHECK_INTERVAL).await;
-        match version.upgrade() {
-            Some(version) => drop(version.start_query()),
-            None => return,
+        let Some(version) = version.upgrade() else {
+            return;
+        };
+        let checksum = version.status.borrow().checksum;
+        if version.is_used.swap(false, Ordering::Relaxed)
+            || checksum != Some(version.get_removal_checksum())
+        {
+            version.start_query();
         }
     }
 }

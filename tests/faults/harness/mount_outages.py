@@ -40,10 +40,13 @@ class ObservedMount:
     # The lines of its stderr, with the times of their arrival.
     lines: list[tuple[float, str]]
 
+    def list_report_times(self, *texts: str) -> list[float]:
+        """Returns the times of the reports of waiting processes that have all `texts`."""
+        return [time_s for time_s, line in self.lines if all(text in line for text in ("has waited", *texts))]
+
     def find_silences(self, outage: Outage, *texts: str) -> Iterator[str]:
-        """Yields a violation unless a report of a waiting process has had all `texts` every 30 s of `outage`."""
-        times_s = [time_s for time_s, line in self.lines if all(text in line for text in ("has waited", *texts))]
-        for start_s, end_s in itertools.pairwise([outage.start_s, *times_s, outage.end_s]):
+        """Yields a violation unless a report has had all `texts` every 30 s of `outage`."""
+        for start_s, end_s in itertools.pairwise([outage.start_s, *self.list_report_times(*texts), outage.end_s]):
             if end_s - start_s > REPORT_LIMIT_S:
                 yield f"the mount has not reported {texts} for {end_s - start_s:.0f} s"
 

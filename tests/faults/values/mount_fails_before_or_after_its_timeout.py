@@ -35,7 +35,7 @@ def find_violations():
                 result, _ = measure_call((short_mount.path / "a@1/a").read_bytes)
                 if getattr(result, "errno", None) != errno.EIO:
                     yield f"read {index} has returned {result!r:.40}"
-                report_times_s = [time_s for time_s, line in short_mount.lines if "has waited" in line]
+                report_times_s = short_mount.list_report_times()
                 if not report_times_s or time.monotonic() < report_times_s[0] + TIMEOUT_S - REPORT_DELAY_S:
                     yield f"read {index} has failed before the timeout"
             if (result := long_read.result()[0]) != CONTENT:
