@@ -415,6 +415,21 @@ fn copies_of_whole_cells_match_a_count_of_their_files() {
 }
 
 #[test]
+fn partial_copies_are_counted_beyond_every_target() {
+    let manifest = create_large_manifest((0..1 << 20).into());
+    // Each of the ten holders lacks another group.
+    let all_holdings = Vec::from_iter((0..10).map(|group| Holdings {
+        damaged_cells: (0..1).into(),
+        partial_segments: vec![(0, (group << 14..(group + 1) << 14).into())],
+        ..Holdings::new(VERSION, (0..65).into())
+    }));
+
+    let copies = VersionCopies::new(&manifest, all_holdings.iter());
+
+    assert_eq!(copies.iter_levels().map(|it| it.min_count).min(), Some(9));
+}
+
+#[test]
 fn bytes_of_an_unlisted_segment_are_unknown_and_those_in_memory_no_copy() {
     let manifest = create_large_manifest((0..1 << 20).into());
     let holdings = Holdings {

@@ -72,13 +72,17 @@ pub async fn drain_node(
     .await
 }
 
-/// Ends the draining state of `node`. The copies that its drain has made stay.
-pub async fn cancel_drain(client: &SchedulerClient, node: NodeId) -> Result<(), Error> {
-    let nodes = list_nodes(client).await?;
-    // No drain has the ID 0, so that call only checks the caller's role.
-    let drain = nodes.get(&node).and_then(|entry| entry.drain).unwrap_or(0);
+/// Ends the draining state of the node with the name or ID `text`, which may have been forgotten. The
+/// copies that its drain has made stay.
+pub async fn cancel_drain(client: &SchedulerClient, text: &str) -> Result<(), Error> {
+    let node = match find_node(client, text).await {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            NodeId(u64::from_str_radix(text, 16).map_err(|_| error)?)
+        }
+        result => result?,
+    };
     client
-        .call_catalog(ReplicationCall::CancelDrain(node, drain).into())
+        .call_catalog(ReplicationCall::CancelDrain(node, 0).into())
         .await
         .map(drop)
 }

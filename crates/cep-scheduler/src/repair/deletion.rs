@@ -51,8 +51,6 @@ impl Context {
             )
         });
         let sealed = sealed?;
-        let dataset = sealed.info.name.get_dataset();
-        self.check_target(dataset)?;
         let action = CopyAction::ListFiles {
             is_pinned_only: true,
         };
@@ -106,7 +104,13 @@ impl Context {
             return Ok(false);
         }
         // Each node that has run a task has told this leader which targets it knows.
-        self.check_target(dataset)?;
+        let (dataset, epoch) = (
+            sealed.info.name.get_dataset(),
+            self.raft.get_leadership().epoch,
+        );
+        if !(self.raft).read(|state| state.copy_policy.is_target_current(dataset, epoch.number)) {
+            return Ok(false);
+        }
         self.propose(RepairCommand::ReleaseCopy {
             copy: copy.clone(),
             witnesses: witnesses.into_iter().collect(),
@@ -123,18 +127,6 @@ impl Context {
         self.status.lock().deleted_bytes += report.deleted_bytes;
         self.propose(RepairCommand::ForgetCopy(copy)).await?;
         Ok(true)
-    }
-
-    /// Fails if a restore may have lost a later target of `dataset`.
-    fn check_target(&self, dataset: &str) -> Result<(), CallError> {
-        let epoch_number = self.raft.get_leadership().epoch.number;
-        if (self.raft).read(|state| state.copy_policy.is_target_current(dataset, epoch_number)) {
-            return Ok(());
-        }
-        Err(CallError::Failed(format!(
-            "the schedulers have been recovered or restored since the target of {dataset} was set; to \
-             resume deletions, run `cep dataset set {dataset} --copies N`"
-        )))
     }
 
     /// Has other holders run `action` until their reports permit `deletion`. Returns whether they do.

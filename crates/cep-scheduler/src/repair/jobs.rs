@@ -48,6 +48,8 @@ pub(super) enum JobResult {
 pub(super) struct Target {
     pub copy_count: u32,
     pub repair_delay: Duration,
+    /// Whether no restore may have lost a later target. Otherwise no copy is deleted.
+    pub is_current: bool,
     pub nodes: Arc<BTreeMap<NodeId, NodeState>>,
 }
 

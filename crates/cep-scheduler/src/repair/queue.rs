@@ -67,6 +67,8 @@ pub(super) struct Queue {
     /// Those with the fewest copies come first.
     deficits: Vec<(VersionId, DeficientSegments)>,
     surplus_copies: Vec<RepairCopy>,
+    /// The datasets whose outdated target has been logged.
+    warned_datasets: BTreeSet<String>,
     running: BTreeMap<tokio::task::Id, RunningJob>,
     tasks: JoinSet<JobResult>,
 }
@@ -78,6 +80,7 @@ impl Queue {
             versions: BTreeMap::new(),
             deficits: Vec::new(),
             surplus_copies: Vec::new(),
+            warned_datasets: BTreeSet::new(),
             running: BTreeMap::new(),
             tasks: JoinSet::new(),
         }
@@ -93,13 +96,16 @@ impl Queue {
 
     /// Follows the catalog. `states` has the nodes for each repair delay.
     pub fn select_versions(&mut self, states: &BTreeMap<Duration, NodeStates>) {
+        let epoch_number = self.context.raft.get_leadership().epoch.number;
         let selected = self.context.raft.read(|state| {
             let repair = state.catalog.get_repair_state();
             Vec::from_iter(state.catalog.iter_sealed().filter_map(|sealed| {
-                let settings = repair.get_settings(sealed.info.name.get_dataset());
+                let dataset = sealed.info.name.get_dataset();
+                let settings = repair.get_settings(dataset);
                 let target = Target {
                     copy_count: settings.copy_count?,
                     repair_delay: settings.repair_delay,
+                    is_current: state.copy_policy.is_target_current(dataset, epoch_number),
                     nodes: states.get(&settings.repair_delay)?.clone(),
                 };
                 let copies = repair.get_copies(sealed.info.id).cloned();
@@ -117,6 +123,7 @@ impl Queue {
                     let comparison =
                         comparisons.entry(nodes.map(|nodes| Arc::as_ptr(nodes).addr()));
                     previous.target.copy_count == target.copy_count
+                        && previous.target.is_current == target.is_current
                         && previous.target.repair_delay == target.repair_delay
                         && *comparison.or_insert_with(|| nodes[0] == nodes[1])
                 });
@@ -193,7 +200,20 @@ impl Queue {
             }
             let deficits = findings.deficits.into_iter();
             self.deficits.extend(deficits.map(|deficit| (id, deficit)));
-            self.surplus_copies.extend(findings.surplus_copies);
+            let Some(version) = self.versions.get(&id) else {
+                continue;
+            };
+            let dataset = version.sealed.info.name.get_dataset();
+            if version.target.is_current {
+                self.surplus_copies.extend(findings.surplus_copies);
+            } else if !findings.surplus_copies.is_empty()
+                && self.warned_datasets.insert(dataset.to_owned())
+            {
+                tracing::warn!(
+                    "keeping surplus copies, since the schedulers have been restored or recovered; to \
+                     resume deletions, run `cep dataset set {dataset} --copies N`"
+                );
+            }
         }
         self.deficits.shuffle(&mut rand::rng());
         (self.deficits).sort_by_key(|(_, deficit)| deficit.copy_count);

@@ -27,7 +27,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let Arguments { node, cancel, json } = &arguments;
     if *cancel {
         let client = config.create_client()?;
-        cancel_drain(&client, find_node(&client, node).await?).await?;
+        cancel_drain(&client, node).await?;
         print_line(format_args!("Node {node} is not draining"));
         return Ok(());
     }

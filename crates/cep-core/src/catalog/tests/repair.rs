@@ -140,3 +140,22 @@ fn a_copy_without_used_segments_is_not_recorded() {
     let copies = log.catalog.get_repair_state().get_copies(copy.version);
     assert_eq!(copies.unwrap().len(), 2);
 }
+
+#[test]
+fn all_pages_of_segments_are_grouped() {
+    const SEGMENT_COUNT: u64 = 4096;
+    let names = (0..SEGMENT_COUNT).map(|index| format!("{index:04}"));
+    let mut sealed = Log::default().seal(&create_content(names, 1)).unwrap();
+    let mut placement = cep_layout::PlacementBuilder::default();
+    for first in 0..SEGMENT_COUNT {
+        placement.add_segment((first..first + 100).map(NodeId));
+    }
+    sealed.placement = placement.finish().into();
+    let page = sealed.group_segments(&mut (0..SEGMENT_COUNT as u32), u64::MAX);
+    assert!(page.len() < SEGMENT_COUNT as usize);
+
+    let batches = sealed.group_all_segments(&(0..SEGMENT_COUNT).into(), u64::MAX);
+
+    let segments = RangeSet::from_iter(batches.into_iter().flat_map(|batch| batch.segments));
+    assert_eq!(segments, (0..SEGMENT_COUNT).into());
+}

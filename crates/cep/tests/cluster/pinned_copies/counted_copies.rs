@@ -171,3 +171,23 @@ fn status_counts_only_the_published_groups_of_a_partial_replica_as_damaged() {
     });
     assert_eq!(damaged_bytes, GROUP_BYTES);
 }
+
+#[test]
+fn drain_counts_no_other_path_to_its_own_file() {
+    let content = generate_bytes(5, 100_000);
+    let cluster = Cluster::start(2);
+    let (path, link) = (cluster.write_file("a", &content), cluster.get_path("link"));
+    fs::hard_link(&path, &link).unwrap();
+    for (name, node) in [("a", "node-0"), ("link", "node-1")] {
+        let command = format!("publish ocean@v1 {name} --as a --node cluster/{node}");
+        cluster.cep(&command).expect_success();
+    }
+    cluster.cep("seal ocean@v1").expect_success();
+
+    let summary = run_json(&cluster, "drain node-0", 0);
+
+    assert_eq!(summary["copied_bytes"], content.len());
+    cluster.kill("node-0");
+    fs::write(path, b"").unwrap();
+    cluster.assert_download(&content);
+}

@@ -188,3 +188,22 @@ fn a_requested_copy_that_reuses_the_number_of_a_repair_copy_is_not_deleted() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert!(path.exists());
 }
+
+#[test]
+fn a_missing_file_is_replaced_only_after_the_repair_delay() {
+    let content = generate_bytes(6, FILE_BYTES);
+    let cluster = Cluster::start_with_replicas(2, &content);
+    (cluster.cep("dataset set ocean --copies 2 --repair-after 1h")).expect_success();
+    fs::remove_file(cluster.get_path("parts/1/ocean@v1/a.0")).unwrap();
+    wait_for_status(&cluster, "/versions/0/below_target_bytes", FILE_BYTES);
+
+    // The copies of later versions show that repair has examined the first.
+    for (name, copied_bytes) in [("ocean@v2", 7), ("ocean@v3", 14)] {
+        cluster.publish_part(name, "a", 0, b"content", 0..7);
+        cluster.cep(&format!("seal {name}")).expect_success();
+        wait_for_status(&cluster, "/repair/copied_bytes", copied_bytes);
+    }
+
+    (cluster.cep("dataset set ocean --repair-after 1s")).expect_success();
+    wait_for_status(&cluster, "/repair/copied_bytes", FILE_BYTES + 14);
+}

@@ -191,3 +191,51 @@ fn running_node_records_its_replica_again_when_a_backup_has_as_many_changes() {
     cluster.kill("node-0");
     cluster.assert_download(&content);
 }
+
+#[test]
+fn drain_outlasts_a_removal_a_new_id_and_a_restore_until_it_is_cancelled() {
+    let (cluster, content) = start_cluster();
+    seal_file(&cluster, &content);
+    create_backup(&cluster, "backup");
+    let get_id = || {
+        let status = wait_for("node-0", || find_node_status(&cluster, "node-0"));
+        status["id"].as_str().unwrap().to_owned()
+    };
+    let publish = || cluster.cep("publish new@v1 parts/0 --node cluster/node-0");
+    let assert_draining = || {
+        wait_until("the drain", || {
+            find_node_status(&cluster, "node-0").is_some_and(|node| node["is_draining"] == true)
+        });
+        publish().expect_failure(2, &["is draining"]);
+    };
+    let stop_and_forget = |id: &str| {
+        cluster.kill("node-0");
+        wait_until("the death", || {
+            find_node_status(&cluster, "node-0").is_none()
+        });
+        cluster.cep(&format!("forget-node {id}")).expect_success();
+    };
+    cluster.cep("drain node-0").expect_success();
+
+    stop_and_forget(&get_id());
+    cluster.restart_missing();
+    assert_draining();
+
+    let first_id = get_id();
+    stop_and_forget(&first_id);
+    flip_byte(&cluster.get_path("cluster/node-0/identity"), 10);
+    cluster.restart_missing();
+    assert_draining();
+    let second_id = get_id();
+    assert_ne!(second_id, first_id);
+
+    restore_backup(&cluster, "backup");
+    assert_draining();
+
+    stop_and_forget(&second_id);
+    (cluster.cep(&format!("drain {second_id} --cancel"))).expect_success();
+    cluster.restart_missing();
+    assert_eq!(get_id(), second_id);
+    publish().expect_success();
+    (cluster.cep("drain 0123456789abcdef --cancel")).expect_failure(2, &["neither registered"]);
+}
