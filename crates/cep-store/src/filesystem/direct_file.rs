@@ -10,6 +10,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::Once;
 
 use crate::files::evict_clean_pages;
 
@@ -23,6 +24,8 @@ const READ_AHEAD_BYTES: u64 = 4 << 20;
 pub struct DirectFile {
     direct: Option<File>,
     buffered: File,
+    /// Precedes the first buffered read, which then reaches the disk unless a process maps the pages.
+    eviction: Once,
     /// Nothing is read ahead beyond this position.
     end_position: u64,
     window: RefCell<Window>,
@@ -47,14 +50,10 @@ impl DirectFile {
             Err(error) if is_unsupported(&error) => None,
             result => Some(result?),
         };
-        let buffered = File::open(path)?;
-        if direct.is_none() {
-            // The reads then reach the disk, unless a process maps the pages.
-            let _ = evict_clean_pages(&buffered);
-        }
         Ok(Self {
             direct,
-            buffered,
+            buffered: File::open(path)?,
+            eviction: Once::new(),
             end_position,
             window: RefCell::default(),
         })
@@ -88,8 +87,15 @@ impl DirectFile {
             .direct
             .as_ref()
             .map(|file| self.read_directly(file, buffer, position));
-        let result = result.filter(|result| !result.as_ref().is_err_and(is_unsupported));
-        result.unwrap_or_else(|| self.buffered.read_exact_at(buffer, position))
+        // The kernel shortens a read if a FUSE server refuses a later chunk of it as unaligned.
+        let is_inconclusive = |error: &io::Error| {
+            is_unsupported(error) || error.kind() == io::ErrorKind::UnexpectedEof
+        };
+        let result = result.filter(|result| !result.as_ref().is_err_and(is_inconclusive));
+        result.unwrap_or_else(|| {
+            (self.eviction).call_once(|| drop(evict_clean_pages(&self.buffered)));
+            self.buffered.read_exact_at(buffer, position)
+        })
     }
 }
 
