@@ -118,11 +118,23 @@ def test_appends_to_netcdf_3_leave_earlier_versions_intact_until_their_removal(
     with pytest.raises(cep.InvalidRequestError, match="cep replicate"):
         cluster.client.publish("run@2", path, cluster.get_node_directory(1), appendable=True)
 
+    with pytest.raises(AssertionError, match="exited with 2.*65536 bytes of pinned copies"):
+        run_command("--config", cluster.config, "rm", "run@0")
     for step in range(3):
-        run_command("--config", cluster.config, "rm", f"run@{step}")
+        run_command("--config", cluster.config, "rm", f"run@{step}", "--delete-pinned-copies")
     while list_copies(cluster):
         time.sleep(0.05)
     assert path.exists() and not list(cluster.get_node_directory(0).glob("orphaned/*"))
+
+
+def test_replicas_must_agree_on_appendable(cluster: LocalCluster) -> None:
+    version, path = cluster.create_version_name(), cluster.write_files({".zgroup": b"{}"})
+    cluster.client.publish(version, path, cluster.get_node_directory(0), appendable=True)
+    cluster.client.publish(version, path, cluster.get_node_directory(1))
+    with pytest.raises(cep.InvalidRequestError, match="same options on both"):
+        cluster.client.seal(version)
+    cluster.client.publish(version, path, cluster.get_node_directory(1), appendable=True)
+    cluster.client.seal(version)
 
 
 def test_netcdf_4_is_refused(cluster: LocalCluster, tmp_path: Path) -> None:

@@ -63,7 +63,8 @@ pub enum CatalogCall {
         publications: BTreeSet<PublicationId>,
     },
     /// Makes `node` adopt a publication from its data directory: [`CatalogReply::Done`], or
-    /// [`CatalogReply::Replicated`] if the version is sealed and the publication became a replica.
+    /// [`CatalogReply::Replicated`] if the version is sealed and the publication equals it. The log
+    /// records that replica in a second call, with `is_confirmed`.
     Publish(PublishRequest),
     /// Seals an open version: [`CatalogReply::Sealed`], also if it was sealed already. A repetition
     /// has the same `seal`.
@@ -304,6 +305,8 @@ pub struct PublishRequest {
     pub source: String,
     pub part: Option<PartNumber>,
     pub parent: Option<Parent>,
+    /// Set in the second [`CatalogCall::Publish`] of a replica, which follows its publisher's confirmation.
+    pub is_confirmed: bool,
 }
 
 /// The sealed version from whose files another one starts.
@@ -516,4 +519,9 @@ pub enum CatalogCommand {
         child: ChildSeal,
     },
     Repair(crate::repair::RepairCommand),
+    /// Records that an append rewrites `segments` of the sealed layer `version` in the published files.
+    RecordPreservedSegments {
+        version: VersionId,
+        segments: RangeSet,
+    },
 }

@@ -131,11 +131,13 @@ pub enum Task {
         publication: PublicationId,
         chain_end: Option<ChainEnd>,
     },
-    /// Compares a publication with a sealed version and, if it is identical, durably keeps it as a
-    /// replica: [`TaskOutput::Replicated`].
+    /// Compares a publication with a sealed version and, if it is identical, durably keeps it. It
+    /// becomes a replica once its publisher has confirmed it: [`TaskOutput::Replicated`].
     Replicate {
         version: VersionInfo,
         publication: PublicationId,
+        /// The segments of each layer that an append rewrites. The node copies them.
+        preserved_segments: BTreeMap<VersionId, RangeSet>,
     },
     /// Durably discards the publications that have failed or are not in `recorded`, the catalog's
     /// list for this node: [`TaskOutput::Publications`].
@@ -203,5 +205,7 @@ pub type TaskResult = Result<TaskOutput, CallError>;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PartPage {
     pub parts: PartList,
+    /// The indexes in `parts` of those that the node has copied for `--appendable`.
+    pub preserved_parts: RangeSet,
     pub is_last: bool,
 }

@@ -80,6 +80,8 @@ pub enum ReplicationCall {
         node: NodeId,
         pinned: RangeSet,
         published: RangeSet,
+        /// The copies of `--appendable`. Like pinned ones, they make a removal need a confirmation.
+        preserved: RangeSet,
     },
     /// Converts [group keys](get_group_keys) to file ranges: `Ranges`.
     DescribeGroups { version: VersionId, keys: RangeSet },

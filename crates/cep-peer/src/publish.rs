@@ -46,12 +46,48 @@ pub struct PublishSummary {
     pub is_replica: bool,
 }
 
-/// Publishes files in place, and returns when their bytes and hashes are durable.
+/// A publication that the node has stored.
+struct SubmittedPublication {
+    request: PublishRequest,
+    summary: PublishSummary,
+    /// A node that has bound a replica by itself needs these files to answer the second call.
+    _staged: StagedPublication,
+}
+
+/// Publishes files in place, and returns when their bytes and hashes are durable. Fails with the
+/// result of `interruption` only if that precedes the confirmation, so that a failure has no effect.
 pub(crate) async fn publish(
     client: &SchedulerClient,
     options: PublishOptions,
     parent: Option<Parent>,
+    interruption: impl Future<Output = Error>,
 ) -> Result<PublishSummary, Error> {
+    let mut interruption = std::pin::pin!(interruption);
+    let confirmed = tokio::select! {
+        result = confirm_publication(client, options, parent) => result?,
+        error = &mut interruption => return Err(error),
+    };
+    if confirmed.summary.is_replica {
+        let request = PublishRequest {
+            is_confirmed: true,
+            ..confirmed.request
+        };
+        let result = tokio::select! {
+            result = client.call_catalog(CatalogCall::Publish(request)) => result,
+            error = interruption => Err(error),
+        };
+        if let Err(error) = result {
+            tracing::warn!("the replica is stored, and its node has yet to record it: {error}");
+        }
+    }
+    Ok(confirmed.summary)
+}
+
+async fn confirm_publication(
+    client: &SchedulerClient,
+    options: PublishOptions,
+    parent: Option<Parent>,
+) -> Result<SubmittedPublication, Error> {
     let PublishOptions {
         name,
         source,
@@ -77,9 +113,10 @@ pub(crate) async fn publish(
         source: format!("{description}{removals}"),
         part,
         parent: parent.clone(),
+        is_confirmed: false,
     };
     let result = record_publication(client, create_request, directory, source).await;
-    let (request, summary) = match result {
+    let submitted = match result {
         Ok(recorded) => recorded,
         Err(error) => {
             marker.withdraw();
@@ -94,13 +131,13 @@ pub(crate) async fn publish(
     // No await follows a confirmation, so a cancelled publication is never confirmed.
     if let Err(error) = preparation.and_then(|()| marker.confirm()) {
         // A failing disk may keep the confirmation. The marker's lock delays any seal meanwhile.
-        let call = CatalogCall::DiscardPublication(request);
+        let call = CatalogCall::DiscardPublication(submitted.request);
         if let Err(error) = client.call_catalog(call).await {
             tracing::warn!("a seal may include the failed publication: {error}");
         }
         return Err(error.into());
     }
-    Ok(summary)
+    Ok(submitted)
 }
 
 /// Opens `name` as a child of `parent`, without the paths that it removes.
@@ -173,7 +210,7 @@ async fn record_publication(
     create_request: impl Fn(String) -> PublishRequest,
     directory: NodeDirectory,
     source: PublicationSource,
-) -> Result<(PublishRequest, PublishSummary), Error> {
+) -> Result<SubmittedPublication, Error> {
     let record_start = async |request| {
         client
             .call_catalog(CatalogCall::StartPublication(request))
@@ -203,10 +240,10 @@ async fn record_publication(
     {
         // The marker records the failure too, but only a running node can report it.
         let _ = client
-            .call_catalog(CatalogCall::WithdrawPublication(request.clone()))
+            .call_catalog(CatalogCall::WithdrawPublication(request))
             .await;
     }
-    Ok((request, result?))
+    result
 }
 
 /// Applies `skip_unchanged` of `source` to its `scan`, and `remove_missing` to `parent`.
@@ -258,7 +295,7 @@ async fn submit_files(
     directory: NodeDirectory,
     mut scan: Scan,
     source: &PublicationSource,
-) -> Result<PublishSummary, Error> {
+) -> Result<SubmittedPublication, Error> {
     if let Some(parent) = &mut request.parent
         && (source.skip_unchanged || source.remove_missing)
     {
@@ -266,11 +303,18 @@ async fn submit_files(
     }
     let stage = move || StagedPublication::create(&directory, request.publication, scan);
     let staged = run_disk_operation(&source.path, stage).await?;
-    let reply = client.call_catalog(CatalogCall::Publish(request)).await?;
-    Ok(PublishSummary {
+    let reply = client
+        .call_catalog(CatalogCall::Publish(request.clone()))
+        .await?;
+    let summary = PublishSummary {
         file_count: staged.file_count,
         byte_count: staged.byte_count,
         is_replica: matches!(reply, CatalogReply::Replicated),
+    };
+    Ok(SubmittedPublication {
+        request,
+        summary,
+        _staged: staged,
     })
 }
 

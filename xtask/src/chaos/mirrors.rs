@@ -73,7 +73,9 @@ pub fn follow_latest(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
     for step in 0..STEP_COUNT {
         let name = format!("{}@{step}", mirror.dataset);
         retry_operation(OPERATION_TIMEOUT, || {
-            let mut command = cluster.cli.build_command("publisher", &["rm", &name]);
+            let mut command = cluster
+                .cli
+                .build_command("publisher", &["rm", &name, "--delete-pinned-copies"]);
             run_with_statuses(&cluster.operator, &mut command, &[0, 2])
         })?;
     }

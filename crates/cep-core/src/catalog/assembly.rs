@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use cep_layout::{
     CutError, Extent, Hash, MAX_SEGMENT_BYTES, ManifestBuilder, NodeId, PartOrder,
-    PlacementBuilder, SegmentCut, SegmentId, cut_ordered_parts, format_ranges,
+    PlacementBuilder, RangeSet, SegmentCut, SegmentId, cut_ordered_parts, format_ranges,
 };
 use cep_messages::catalog::SealOptions;
 use cep_messages::publication::PartIndex;
@@ -43,6 +43,7 @@ struct UnverifiedSegment {
 struct Contributor {
     node: NodeId,
     label: String,
+    preserved_parts: RangeSet,
     queries: Vec<(PartIndex, Extent)>,
 }
 
@@ -70,6 +71,7 @@ impl Assembly {
         let contributors = inventories.iter().map(|inventory| Contributor {
             node: inventory.node,
             label: inventory.label.clone(),
+            preserved_parts: inventory.preserved_parts.clone(),
             queries: Vec::new(),
         });
         let mut assembly = Self {
@@ -86,7 +88,10 @@ impl Assembly {
             file_count += 1;
             byte_count = byte_count.saturating_add(first.file_length);
             // After a problem, the other files are only examined for further ones.
-            let result = match assembly.cut_file(&parts, order) {
+            let result = match assembly
+                .cut_file(&parts, order)
+                .and_then(|cuts| assembly.check_preservation(&parts, cuts))
+            {
                 Ok(cuts) if is_valid => assembly.add_file(&parts, cuts),
                 Ok(_) => Ok(()),
                 Err(cause) => Err(format!("file {:?}: {cause}", first.name)),
@@ -167,6 +172,33 @@ impl Assembly {
         let extents = Vec::from_iter(parts.iter().map(|part| part.summary.extent.clone()));
         cut_ordered_parts(length, &extents, order)
             .map_err(|error| describe_cut_error(error, length))
+    }
+
+    /// Fails if an append would rewrite a replica of bytes that another part has preserved.
+    fn check_preservation(
+        &self,
+        parts: &[ListedPart],
+        cuts: Vec<SegmentCut>,
+    ) -> Result<Vec<SegmentCut>, String> {
+        for cut in cuts.iter().filter(|cut| cut.parts.len() > 1) {
+            let find_label = |is_preserved| {
+                cut.parts.iter().find_map(|&index| {
+                    let contributor = &self.contributors[parts[index].inventory];
+                    let actual = contributor
+                        .preserved_parts
+                        .contains(parts[index].index.into());
+                    (actual == is_preserved).then_some(&contributor.label)
+                })
+            };
+            if let Some((first, other)) = find_label(true).zip(find_label(false)) {
+                return Err(format!(
+                    "{first} has copied {} for --appendable, and {other} has not; publish it with the \
+                     same options on both",
+                    cut.extent.format_runs()
+                ));
+            }
+        }
+        Ok(cuts)
     }
 
     /// Appends the file of `parts`, and adds a query for each root that no part already has.

@@ -18,13 +18,23 @@ impl Catalog {
             let Ok(version) = self.find_version(name) else {
                 continue;
             };
-            if let Some(open) = self.get_open(version) {
-                holdings[index] = open.has_parts(node).then(Holding::default);
-            } else if let Some(&(root, layer)) = self.chains.positions.get(&version) {
+            let open = self.get_open(version);
+            holdings[index] = open
+                .filter(|open| open.has_parts(node))
+                .map(|_| Holding::default());
+            // An open version keeps all bytes of its parent in use.
+            let parent = self
+                .chains
+                .open_children
+                .get(&version)
+                .map(|child| (child.root, child.parent));
+            if let Some((root, layer)) =
+                parent.or_else(|| self.chains.positions.get(&version).copied())
+            {
                 let (indexes, layers) = chains.entry(root).or_default();
                 indexes.push(index);
                 layers.push(layer);
-            } else {
+            } else if open.is_none() {
                 let segments = 0..self.sealed[&version].manifest.segment_count();
                 holdings[index] = create_holding(self.sum_held_segments(version, node, segments));
             }
@@ -35,7 +45,7 @@ impl Catalog {
                 self.sum_held_segments(chain.get_layer_id(layer), node, segments)
             });
             for (index, sums) in indexes.into_iter().zip(sums) {
-                holdings[index] = create_holding(sums);
+                holdings[index] = create_holding(sums).or(holdings[index].take());
             }
         }
         holdings

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use cep_layout::NodeId;
+use cep_layout::{NodeId, RangeSet};
 use cep_messages::part_list::{MalformedParts, PartList};
 use cep_messages::publication::{PartIndex, PartSummary};
 
@@ -17,6 +17,8 @@ pub struct Inventory {
     pub label: String,
     /// The parts in the order of their file names.
     pub pages: Vec<PartList>,
+    /// The indexes of the parts that the node has copied for `--appendable`.
+    pub preserved_parts: RangeSet,
 }
 
 impl Inventory {
@@ -24,7 +26,12 @@ impl Inventory {
     pub fn new(node: NodeId, label: String, mut parts: Vec<PartSummary>) -> Self {
         parts.sort_by(|left, right| left.name.cmp(&right.name));
         let pages = vec![parts.into_iter().collect()];
-        Self { node, label, pages }
+        Self {
+            node,
+            label,
+            pages,
+            preserved_parts: RangeSet::new(),
+        }
     }
 }
 

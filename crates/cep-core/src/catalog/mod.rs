@@ -19,12 +19,14 @@ mod format_1;
 mod format_2;
 mod format_3;
 mod format_4;
+pub(crate) mod format_5;
 mod holdings;
 mod inventory;
 mod listing;
 mod open;
 mod pinned;
 mod pinned_segments;
+mod preserved;
 mod removal;
 mod repair;
 mod repair_state;
@@ -92,6 +94,8 @@ pub struct Catalog {
     seal_order: SealOrder,
     chains: ChainTable,
     repair: RepairState,
+    /// The segments of each layer that an append rewrites in the published files.
+    preserved: BTreeMap<VersionId, Arc<RangeSet>>,
     #[serde(skip)]
     changes: RecentChanges,
 }
@@ -250,6 +254,9 @@ impl Catalog {
                 let info =
                     self.commit_seal(version, attempt, revision, digest, stamp, Some(child))?;
                 return Ok(CatalogReply::Sealed(info));
+            }
+            CatalogCommand::RecordPreservedSegments { version, segments } => {
+                self.record_preserved_segments(version, &segments)?;
             }
             CatalogCommand::AddReplica {
                 version,

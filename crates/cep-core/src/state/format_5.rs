@@ -12,6 +12,7 @@ use crate::state::ClusterState;
 /// [`ClusterState`] in format version 5.
 #[derive(Deserialize)]
 pub struct ClusterStateV5 {
+    #[serde(deserialize_with = "crate::catalog::format_5::deserialize_catalog")]
     catalog: Catalog,
     nodes: NodeTable,
     requests: RequestTable,

@@ -170,7 +170,11 @@ impl TaskRunner {
 
     /// Has the catalog place on this node all that it stores of the version `id`. That excludes
     /// the published segments of which it serves nothing, unless `includes_unserved` is set.
-    async fn record_version(&self, id: VersionId, includes_unserved: bool) -> Result<(), Error> {
+    pub(super) async fn record_version(
+        &self,
+        id: VersionId,
+        includes_unserved: bool,
+    ) -> Result<(), Error> {
         let recorded = self.records.start_record(id);
         let Some(version) = self.store.get_version_info(id) else {
             self.records.finish_record(id, None);
@@ -261,6 +265,7 @@ impl TaskRunner {
     ) -> Result<(), Error> {
         let versions = [version.id];
         let call = ReplicationCall::RecordCopies {
+            preserved: self.store.list_preserved_segments(version.id),
             version,
             node: self.node,
             pinned,

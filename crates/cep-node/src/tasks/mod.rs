@@ -61,6 +61,7 @@ pub(super) struct TaskRunner {
     changes: ChangeTracker,
     records: records::RecordQueue,
     policy: policy::PolicyState,
+    has_pending_replica: Notify,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,
 }
@@ -92,6 +93,7 @@ impl TaskRunner {
             changes: ChangeTracker::default(),
             records: Default::default(),
             policy: Default::default(),
+            has_pending_replica: Notify::new(),
             holdings_changed: Notify::new(),
         }
     }
@@ -118,6 +120,7 @@ impl TaskRunner {
             () = copy_tasks => unreachable!("the sender outlives its receiver"),
             never = self.record_copies_forever() => never,
             never = self.reload_bindings() => never,
+            never = self.settle_replicas_forever() => never,
             never = self.store_policy_forever() => never,
             never = self.poll_forever(enqueue) => never,
             never = self.work_forever(receiver) => never,
@@ -252,7 +255,11 @@ impl TaskRunner {
             Task::Replicate {
                 version,
                 publication,
-            } => (self.add_replica(version, publication).await).map(TaskOutput::Replicated),
+                preserved_segments,
+            } => (self
+                .add_replica(version, publication, preserved_segments)
+                .await)
+                .map(TaskOutput::Replicated),
             Task::RetainPublications { version, recorded } => self
                 .write(move |writer| {
                     let mut states = writer.retain_publications(version, &recorded)?;
@@ -298,11 +305,12 @@ impl TaskRunner {
     }
 
     async fn bind_parts(&self, version: &VersionInfo) -> Result<(), Error> {
-        let (node, version) = (self.node, version.id);
-        if !self
-            .write(move |writer| writer.has_unbound_parts(version))
-            .await?
-        {
+        let (node, layer, version) = (self.node, version.clone(), version.id);
+        let has_parts = self.write(move |writer| {
+            writer.confirm_layer(&layer);
+            writer.has_unbound_parts(version)
+        });
+        if !has_parts.await? {
             return Ok(());
         }
         let create_call = |start: RecordCursor| CatalogCall::GetNodeRecords {
@@ -312,9 +320,15 @@ impl TaskRunner {
         };
         let page = catalog::fetch_pages(&self.client, create_call).await?;
         if !page.segments.is_empty() {
-            return self
-                .write(move |writer| writer.bind_parts(&borrow_records(&page)))
-                .await;
+            self.write(move |writer| writer.bind_parts(&borrow_records(&page)))
+                .await?;
+            // A removal that follows the seal must know of those copies.
+            if !self.store.list_preserved_segments(version).is_empty()
+                && self.record_version(version, false).await.is_err()
+            {
+                self.records.request_record(version);
+            }
+            return Ok(());
         }
         // The seal may know this node under an identity that it has lost since.
         let names = self

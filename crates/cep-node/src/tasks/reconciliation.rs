@@ -198,13 +198,13 @@ fn apply_removal(
     bound: Option<VersionInfo>,
     removal: Removal,
 ) -> Result<(), HolderError> {
+    // The files of an open version are unchanged, so its copies of `--appendable` are not the only ones.
+    let deletes_copies = removal.deletes_pinned_copies || removal.sealed.is_none();
     let is_same_version = match removal.sealed {
         Some(removed) => bound.is_none_or(|own| own == removed),
         None => !writer.has_bindings(id)?,
     };
-    if is_same_version
-        && (removal.deletes_pinned_copies || writer.find_pinned_directory(id)?.is_none())
-    {
+    if is_same_version && (deletes_copies || writer.find_pinned_directory(id)?.is_none()) {
         tracing::info!(version = %id, "removing the files of a removed version");
         writer.remove_version(id)
     } else {

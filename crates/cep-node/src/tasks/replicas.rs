@@ -1,5 +1,7 @@
 //! Publications into a sealed version, which become replicas of its segments in each of their layers.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use cep_layout::{Lineage, RangeSet, Selection, SelectionItem, VersionId, VersionInfo};
@@ -8,16 +10,78 @@ use cep_messages::publication::PublicationId;
 use cep_messages::replication::ReplicationCall;
 use cep_session::{Error, catalog};
 use cep_store::holder::FetchBlock;
+use tokio::time::sleep;
 
-use super::{TaskRunner, borrow_records};
+use super::{RETRY_DELAY, TaskRunner, borrow_records};
 
 impl TaskRunner {
-    /// Returns the segments of each layer that the node serves from `publication`.
+    /// Returns the segments of each layer that the node serves from `publication`. It has none until the
+    /// publisher has confirmed it, and then repeats its call.
     pub(super) async fn add_replica(
         &self,
         version: VersionInfo,
         publication: PublicationId,
+        preserved_segments: BTreeMap<VersionId, RangeSet>,
     ) -> Result<Vec<(VersionInfo, RangeSet)>, Error> {
+        if !self
+            .write(move |writer| Ok(writer.has_pending_replica(publication)))
+            .await?
+        {
+            self.stage_replica(version, publication, preserved_segments)
+                .await?;
+        }
+        self.has_pending_replica.notify_one();
+        self.settle_replica(publication).await
+    }
+
+    /// Settles the pending replicas whose publishers have ended without repeating their calls.
+    pub(super) async fn settle_replicas_forever(&self) -> Infallible {
+        loop {
+            match self.settle_pending_replicas().await {
+                Ok(0) => self.has_pending_replica.notified().await,
+                Ok(_) => {}
+                Err(error) => tracing::warn!("cannot add or discard a replica: {error}"),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns the number of replicas that were pending.
+    async fn settle_pending_replicas(&self) -> Result<usize, Error> {
+        let publications = self.write(|writer| writer.list_pending_replicas()).await?;
+        let mut result = Ok(publications.len());
+        for publication in publications {
+            let layers = self.settle_replica(publication).await;
+            for (layer, _) in layers.iter().flatten() {
+                self.records.request_deferred(Some(layer.id));
+                self.holdings_changed.notify_one();
+            }
+            result = layers.and(result);
+        }
+        result
+    }
+
+    async fn settle_replica(
+        &self,
+        publication: PublicationId,
+    ) -> Result<Vec<(VersionInfo, RangeSet)>, Error> {
+        let layers = self
+            .write(move |writer| writer.settle_replica(publication))
+            .await?;
+        for (layer, _) in &layers {
+            self.records.defer_record(layer.id);
+            self.changes.request_comparison(layer.id.into());
+        }
+        Ok(layers)
+    }
+
+    /// Compares `publication` with all layers of `version`, and keeps it as a pending replica.
+    async fn stage_replica(
+        &self,
+        version: VersionInfo,
+        publication: PublicationId,
+        preserved_segments: BTreeMap<VersionId, RangeSet>,
+    ) -> Result<(), Error> {
         let names = self
             .write(move |writer| writer.list_staged_files(publication))
             .await?;
@@ -33,14 +97,40 @@ impl TaskRunner {
             Ok(selection) => catalog::fetch_records(&self.client, id, &selection.into()).await?,
             Err(_) => RecordPage::new(version.clone()),
         };
-        if version.lineage == Lineage::Root {
-            return Ok(vec![self.bind_replica(page, publication, false).await?]);
+        let page = Arc::new(page);
+        let shared_page = page.clone();
+        self.write(move |writer| {
+            writer.check_staged_files(publication, &borrow_records(&shared_page))
+        })
+        .await?;
+        let pages = match version.lineage {
+            Lineage::Root => vec![page],
+            _ => self.split_by_layer(id, &page).await?,
+        };
+        for page in &pages {
+            self.prepare_version(&page.version).await?;
         }
+        let fetchers = Vec::from_iter(pages.iter().map(|page| self.create_fetcher(page.clone())));
+        self.write(move |writer| {
+            let layers = pages.iter().zip(fetchers).map(|(page, mut fetcher)| {
+                let fetch_block: Box<FetchBlock> =
+                    Box::new(move |holders, block| fetcher.fetch_block(holders, block));
+                (borrow_records(page), fetch_block)
+            });
+            writer.stage_replica(publication, layers, &preserved_segments)
+        })
+        .await
+    }
+
+    /// Returns the records that each layer of the child `id` has for the segments in `page`.
+    async fn split_by_layer(
+        &self,
+        id: VersionId,
+        page: &RecordPage,
+    ) -> Result<Vec<Arc<RecordPage>>, Error> {
         let ids = page.segments.iter().map(|segment| u64::from(segment.id));
         let segments: RangeSet = ids.map(|id| id..id + 1).collect();
-        self.write(move |writer| writer.check_staged_files(publication, &borrow_records(&page)))
-            .await?;
-        let mut added = Vec::new();
+        let mut pages = Vec::new();
         for layer in catalog::list_layers(&self.client, Some(id)).await? {
             let (start, end) = match &layer.lineage {
                 Lineage::Layer { segments, .. } => (segments.start.into(), segments.end.into()),
@@ -56,39 +146,10 @@ impl TaskRunner {
             }
             let page = catalog::fetch_segment_records(&self.client, layer.id, &own_ids).await?;
             if !page.segments.is_empty() {
-                added.push(self.bind_replica(page, publication, true).await?);
+                pages.push(Arc::new(page));
             }
         }
-        Ok(added)
-    }
-
-    /// Binds `publication` to the segments of one layer in `page`. Unless it `is_checked`, it may have no others.
-    async fn bind_replica(
-        &self,
-        page: RecordPage,
-        publication: PublicationId,
-        is_checked: bool,
-    ) -> Result<(VersionInfo, RangeSet), Error> {
-        let (layer, page) = (page.version.clone(), Arc::new(page));
-        let mut fetcher = self.create_fetcher(page.clone());
-        let bind = async {
-            self.prepare_version(&layer).await?;
-            self.write(move |writer| {
-                let fetch_block: &mut FetchBlock =
-                    &mut |holders, block| fetcher.fetch_block(holders, block);
-                match is_checked {
-                    true => {
-                        writer.add_layer_replica(publication, &borrow_records(&page), fetch_block)
-                    }
-                    false => writer.add_replica(publication, &borrow_records(&page), fetch_block),
-                }
-            })
-            .await
-        };
-        let segments = bind.await;
-        self.records.defer_record(layer.id);
-        self.changes.request_comparison(layer.id.into());
-        Ok((layer, segments?))
+        Ok(pages)
     }
 
     /// Returns the records of those files of `layer` that have one of `names`, and any bytes.

@@ -1,6 +1,7 @@
 //! Hashes all that the node stores once in each interval, so that damage is found without a reader.
 //!
-//! The wall clock gives the position within the stored bytes, so a restart needs no record of it.
+//! Each segment has a fixed position in the interval, whatever else the node stores. The wall clock
+//! gives the current position, so a restart needs no record of it.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -52,7 +53,7 @@ impl TaskRunner {
         }
     }
 
-    /// Scrubs the segments that start within `part` of all, which lie between 0 and 1.
+    /// Scrubs the segments whose positions are within `part`.
     async fn scrub_part(&self, part: Range<f64>, max_bytes_per_s: u64) {
         let store = self.store.clone();
         let select = move || {
@@ -80,18 +81,25 @@ impl TaskRunner {
     }
 }
 
-/// Returns the `segments` whose cost starts within `part` of the total, in batches with their costs.
+/// Returns a number from 0 to below 1. Multiples of the golden ratio spread consecutive IDs evenly.
+fn compute_position(version: VersionId, segment: SegmentId) -> f64 {
+    const GOLDEN_RATIO_FRACTION: u64 = 0x9e37_79b9_7f4a_7c15;
+    let first = version.0.wrapping_mul(GOLDEN_RATIO_FRACTION) >> 32;
+    let fraction = (first + u64::from(segment)).wrapping_mul(GOLDEN_RATIO_FRACTION);
+    (fraction >> 32) as f64 / (1_u64 << 32) as f64
+}
+
+/// Returns the `segments` whose positions are within `part`, in batches with their costs.
 fn select_batches(
     segments: &[(VersionId, SegmentId, u64)],
     part: Range<f64>,
     batch_bytes: u64,
 ) -> Vec<(VersionId, RangeSet, u64)> {
     let get_cost = |byte_count: u64| byte_count.max(MIN_SEGMENT_COST_BYTES);
-    let total_bytes: u64 = segments.iter().map(|entry| get_cost(entry.2)).sum();
-    let (mut batches, mut position) = (Vec::<(_, RangeSet, _)>::new(), 0);
+    let mut batches = Vec::<(_, RangeSet, _)>::new();
     for &(version, segment, byte_count) in segments {
         let (ids, cost_bytes) = (segment.into()..u64::from(segment) + 1, get_cost(byte_count));
-        if part.contains(&(position as f64 / total_bytes as f64)) {
+        if part.contains(&compute_position(version, segment)) {
             match batches.last_mut() {
                 Some(last) if last.0 == version && last.2 < batch_bytes => {
                     last.1.insert(ids);
@@ -100,7 +108,6 @@ fn select_batches(
                 _ => batches.push((version, ids.into(), cost_bytes)),
             }
         }
-        position += cost_bytes;
     }
     batches
 }
@@ -122,6 +129,15 @@ mod tests {
                 ids.extend(batch.iter().flatten());
             }
         }
+        ids.sort_unstable();
         assert_eq!(ids, Vec::from_iter(0..300));
+    }
+
+    #[test]
+    fn further_segments_move_no_segment_to_another_part() {
+        let segments = Vec::from_iter((0..200).map(|id| (VersionId(u64::from(id) / 100), id, 1)));
+        let select_first = |segments| select_batches(segments, 0.25..0.5, u64::MAX).remove(0);
+        assert_eq!(select_first(&segments[..100]), select_first(&segments));
+        assert!((20..30).contains(&select_first(&segments).1.count()));
     }
 }

@@ -126,12 +126,23 @@ impl Client {
         options: PublishOptions,
         parent: Option<Parent>,
     ) -> Result<PublishSummary, ClientError> {
+        (self.publish_unless_interrupted(options, parent, std::future::pending())).await
+    }
+
+    /// Like [`Self::publish_with_parent`]. If `interruption` completes before the publication takes
+    /// effect, it fails with that error. Dropping the future would leave the outcome unknown.
+    pub async fn publish_unless_interrupted(
+        &self,
+        options: PublishOptions,
+        parent: Option<Parent>,
+        interruption: impl Future<Output = Error>,
+    ) -> Result<PublishSummary, ClientError> {
         // The scheduler would refuse only after all files have been hashed.
         self.0
             .config
             .require_role(Role::Publisher, "publishing")
             .map_err(Error::other)?;
-        Ok(crate::publish::publish(&self.0.scheduler, options, parent).await?)
+        Ok(crate::publish::publish(&self.0.scheduler, options, parent, interruption).await?)
     }
 
     /// Leaves the paths of `parent` out of the open or new `version`, without publishing a file.

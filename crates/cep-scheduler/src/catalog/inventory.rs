@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cep_core::catalog::{Inventory, NodeRuns, OpenVersion, SealError};
-use cep_layout::{NodeId, VersionId};
+use cep_layout::{NodeId, RangeSet, VersionId};
 use cep_messages::catalog::SealOptions;
 use cep_messages::publication::{PartIndex, PublicationId, PublicationState, Task, TaskOutput};
 use cep_messages::session::CallError;
@@ -23,8 +23,13 @@ impl CatalogService {
         options: SealOptions,
     ) -> Result<(Vec<Inventory>, BTreeSet<PublicationId>), CallError> {
         let convert_error = |error: SealError| describe_failure(&open.name, error);
-        let checks_totals =
+        let has_totals =
             options.expected_file_count.is_some() || options.expected_byte_count.is_some();
+        // The totals of a child are also right if it inherits a file in place of a missing publication.
+        let has_parent = self
+            .raft
+            .read(|state| state.catalog.get_parent_name(version).is_some());
+        let checks_totals = has_totals && !has_parent;
 
         let nodes = open.runs.iter().filter(|(_, runs)| {
             runs.iter_runs()
@@ -53,7 +58,7 @@ impl CatalogService {
             }
         }
         let publications = self
-            .check_publications(open, &reports, options, checks_totals)
+            .check_publications(open, &reports, options, checks_totals, has_parent)
             .map_err(convert_error)?;
 
         let mut inventories = Vec::new();
@@ -80,6 +85,7 @@ impl CatalogService {
         reports: &[(NodeId, PublicationStates)],
         options: SealOptions,
         checks_totals: bool,
+        has_parent: bool,
     ) -> Result<BTreeSet<PublicationId>, SealError> {
         let mut publications = BTreeSet::new();
         let (mut parts, mut error) = (Vec::new(), SealError::default());
@@ -100,6 +106,14 @@ impl CatalogService {
                      the node was down; publish it again"
                 ));
             }
+            let is_unnumbered = open.runs[node].iter_adopted().any(|run| run.part.is_none());
+            let is_unverifiable = options.ignore_lost_parts && has_parent && is_unnumbered;
+            for source in summary.lost_sources.iter().filter(|_| is_unverifiable) {
+                error.add_problem(format_args!(
+                    "the publication of {source} on {label} is lost, and without --part nothing shows \
+                     whether the parent's files would take its place; start over with `cep rm`"
+                ));
+            }
             // Publishing a lost source again usually suffices.
             let is_loss_final = options.ignore_lost_parts || summary.lost_sources.is_empty();
             let replaced_sources = open.runs[node].list_possibly_replaced_sources(states);
@@ -109,10 +123,14 @@ impl CatalogService {
                      those parts are current, publish them again, and otherwise start over with `cep rm`"
                 ));
             }
+            let alternative = match has_parent {
+                true => "start over with `cep rm`",
+                false => "seal without it by passing --expect-files or --expect-bytes",
+            };
             for source in summary.unfinished_sources.iter().filter(|_| !checks_totals) {
                 error.add_problem(format_args!(
                     "the publication of {source} on {label} has not finished; wait for it, publish \
-                     it again there, or seal without it by passing --expect-files or --expect-bytes"
+                     it again there, or {alternative}"
                 ));
             }
         }
@@ -138,6 +156,7 @@ impl CatalogService {
 
     async fn list_parts(&self, version: VersionId, node: NodeId) -> Result<Inventory, TaskError> {
         let (mut pages, mut start): (_, PartIndex) = (Vec::new(), 0);
+        let mut preserved_parts = RangeSet::new();
         loop {
             let TaskOutput::Parts(page) = self
                 .run_task(node, Task::ListParts { version, start })
@@ -145,11 +164,17 @@ impl CatalogService {
             else {
                 return Err(TaskError::unexpected_output());
             };
+            preserved_parts.push_shifted(&page.preserved_parts, start.into());
             start = start.saturating_add(page.parts.count());
             pages.push(page.parts);
             if page.is_last {
                 let label = self.get_node_label(node);
-                return Ok(Inventory { node, label, pages });
+                return Ok(Inventory {
+                    node,
+                    label,
+                    pages,
+                    preserved_parts,
+                });
             }
         }
     }

@@ -6,8 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use cep_core::catalog::Catalog;
 use cep_layout::{NodeId, VersionId, VersionInfo, VersionName};
-use cep_messages::catalog::{CatalogCommand, CatalogCursor, CatalogReply, Parent, PublishRequest};
+use cep_messages::catalog::{
+    CatalogCommand, CatalogCursor, CatalogReply, MAX_RESOLVED_PATH_COUNT, Parent, PublishRequest,
+};
 use cep_messages::copy_policy::NodePolicy;
 use cep_messages::publication::{PublicationId, Task, TaskId, TaskOutput};
 use cep_messages::session::CallError;
@@ -39,6 +42,10 @@ impl CatalogService {
     }
 
     pub(super) async fn publish(&self, request: PublishRequest) -> Result<CatalogReply, CallError> {
+        if request.is_confirmed {
+            let view = self.read_linearizably(|catalog| catalog.find_view(&request.name));
+            return self.add_replica(view.await??.info, request).await;
+        }
         let Some(_no_seal) = self.lock_for_publication(&request).await? else {
             return Ok(CatalogReply::Done);
         };
@@ -67,6 +74,10 @@ impl CatalogService {
         self.raft
             .read(|state| state.catalog.check_not_reserved(&request.name))?;
         let (name, nonce) = (request.name.clone(), rand::random());
+        if let Some(parent) = &request.parent {
+            self.raft
+                .read(|state| check_replica_parent(&state.catalog, &name, parent))?;
+        }
         let publication = Some(request.publication);
         self.propose_step(match request.parent.clone() {
             None => CatalogCommand::OpenWithNonce { name, nonce },
@@ -192,6 +203,11 @@ impl CatalogService {
             node, publication, ..
         } = request;
         let task = Task::Replicate {
+            preserved_segments: (self.raft).read(|state| {
+                state
+                    .catalog
+                    .list_preserved_segments(version.get_catalog_id())
+            }),
             version,
             publication,
         };
@@ -225,6 +241,42 @@ impl CatalogService {
             TaskError::Unreachable => CallError::Failed(self.describe_task_error(node, &error)),
         }
     }
+}
+
+/// If `name` is sealed, fails unless it has `parent` and lacks the paths to remove.
+fn check_replica_parent(
+    catalog: &Catalog,
+    name: &VersionName,
+    parent: &Parent,
+) -> Result<(), CallError> {
+    let Ok(view) = catalog.find_view(name) else {
+        return Ok(());
+    };
+    let describe_refusal = |reason| {
+        CallError::Invalid(format!(
+            "version {name} is sealed and accepts only replicas, but {reason}"
+        ))
+    };
+    // In a repeated command, `NAME@latest` is the version itself.
+    let expected = [
+        Some(name),
+        catalog.get_parent_name(view.info.get_catalog_id()),
+    ];
+    if !expected.contains(&Some(&parent.name)) {
+        return Err(describe_refusal(format!(
+            "its parent is not {}; omit --parent",
+            parent.name
+        )));
+    }
+    for paths in parent.removed_paths.chunks(MAX_RESOLVED_PATH_COUNT) {
+        if let Some(entry) = view.resolve_paths(paths)?.entries.iter().flatten().next() {
+            return Err(describe_refusal(format!(
+                "it has {:?}, which is to be removed",
+                entry.path
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Converts the `reply` of the command that removes paths to that of its call.

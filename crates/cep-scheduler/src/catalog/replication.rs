@@ -130,9 +130,11 @@ impl CatalogService {
                 node,
                 pinned,
                 published,
+                preserved,
             } => {
                 self.check_node_owner(identity, node)?;
-                self.record_copies(&version, node, &pinned, published).await
+                self.record_copies(&version, node, &pinned, published, preserved)
+                    .await
             }
             ReplicationCall::DescribeGroups { version, keys } => {
                 let sealed = self.get_sealed(version).await?;
@@ -210,6 +212,7 @@ impl CatalogService {
         node: NodeId,
         pinned: &RangeSet,
         published: RangeSet,
+        preserved: RangeSet,
     ) -> Result<CatalogReply, CallError> {
         let version = info.id;
         let sealed = self.get_sealed(version).await?;
@@ -232,9 +235,19 @@ impl CatalogService {
             unplaced.map(|id| id..id + 1).collect()
         })
         .await;
-        let pinned = self
-            .raft
-            .read(|state| state.catalog.subtract_pinned(version, node, pinned));
+        let (pinned, segments) = self.raft.read(|state| {
+            let pinned = state
+                .catalog
+                .subtract_pinned(version, node, &pinned.union(&preserved));
+            (
+                pinned,
+                state.catalog.subtract_preserved(version, &preserved),
+            )
+        });
+        if !segments.is_empty() {
+            self.propose_step(CatalogCommand::RecordPreservedSegments { version, segments })
+                .await?;
+        }
         if pinned.is_empty() && published.is_empty() {
             return Ok(CatalogReply::Done);
         }

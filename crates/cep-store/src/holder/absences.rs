@@ -43,7 +43,9 @@ impl AbsenceList {
         for version in changed_versions {
             let previous = self.versions.remove(&version).unwrap_or_default();
             let current = self.store.list_held_absences(version);
-            if current.absences != previous.absences {
+            // Another layer may have taken over the segment IDs of one that has left.
+            let has_left = current.held_ids.is_empty() && !previous.held_ids.is_empty();
+            if has_left || current.absences != previous.absences {
                 self.revision = self.revision.wrapping_add(1);
             }
             if !current.held_ids.is_empty() {

@@ -1,8 +1,8 @@
 //! Finds the layer of a segment that a reader names by its chain.
 //!
 //! A node stores each layer like a version, under the layer's own IDs. A restored catalog can give the
-//! segment IDs of a lost layer to a new one. The files of both then stay apart, and pulls reach the one
-//! that the node has last bound, or found in the catalog.
+//! segment IDs of a lost layer to a new one. The node then orphans the lost layer, which returns if the
+//! catalog has it again.
 
 use cep_layout::{SegmentId, VersionId, VersionInfo};
 use cep_messages::publication::ChainEnd;

@@ -12,6 +12,7 @@
 //! | `versions/VERSION/chain` | node | the chain of a version with a parent, for use until it is bound |
 //! | `versions/VERSION/N.{segments,trees}` | node | a binding to a sealed version |
 //! | `versions/VERSION/N.{data,mirror}` | node | the bytes of pinned copies, and their index again |
+//! | `versions/replica-ID*` | node | a verified replica whose publisher has not confirmed it |
 //! | `pinning.{data,trees}` | node | pinned copies that are being downloaded |
 //! | `versions/VERSION/health` | node | the results of checks of changed files |
 //! | `versions/VERSION/missing` | node | the segments whose files are inaccessible |
@@ -116,7 +117,7 @@ impl NodeDirectory {
     /// Creates the directory if necessary, and locks it for as long as the result exists.
     pub(super) fn lock(&self) -> Result<DirectoryLock, HolderError> {
         self.check_reserved_names()?;
-        for directory in [self.get_incoming_directory(), self.root.join("versions")] {
+        for directory in [self.get_incoming_directory(), self.get_versions_directory()] {
             create_directories(&directory).context("create", &directory)?;
         }
         // They have the bytes of datasets, which may be restricted.
@@ -228,12 +229,16 @@ impl NodeDirectory {
         }
     }
 
+    pub(super) fn get_versions_directory(&self) -> PathBuf {
+        self.root.join("versions")
+    }
+
     pub(super) fn get_version_directory(&self, version: VersionId) -> PathBuf {
-        self.root.join("versions").join(version.to_string())
+        self.get_versions_directory().join(version.to_string())
     }
 
     pub(super) fn list_versions(&self) -> Result<Vec<VersionId>, HolderError> {
-        let entries = list_numbered(&self.root.join("versions"), "")?;
+        let entries = list_numbered(&self.get_versions_directory(), "")?;
         Ok(entries.into_iter().map(|(id, _)| VersionId(id)).collect())
     }
 
@@ -264,7 +269,7 @@ pub(super) fn is_version_file(path: &Path) -> bool {
         (
             number,
             "parts" | "hashes" | "segments" | "trees" | "backup" | "edges" | "data" | "mirror"
-            | "repair",
+            | "repair" | "parts-mirror",
         ) => number.parse::<u64>().is_ok(),
         (number, extension) if extension.starts_with(COPY_PREFIX) => number.parse::<u64>().is_ok(),
         _ => false,

@@ -24,6 +24,9 @@ pub(super) const REPAIR_EXTENSION: &str = "repair";
 /// The indexes of the parts to preserve, beside a publication in `incoming`.
 pub(super) const PRESERVE_EXTENSION: &str = "preserve";
 
+/// The second copy of the index of a publication that has copies of `--appendable`.
+pub(super) const PARTS_MIRROR_EXTENSION: &str = "parts-mirror";
+
 /// Precedes the index of the part in the extension of a copy.
 pub(super) const COPY_PREFIX: &str = "preserved-";
 

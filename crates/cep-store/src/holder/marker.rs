@@ -172,10 +172,18 @@ impl Markers {
         Ok(())
     }
 
+    pub(super) fn read_publication_state(
+        &self,
+        id: PublicationId,
+    ) -> Result<PublicationState, HolderError> {
+        let state = self.read_state(&get_marker_path(&self.directory, id))?;
+        Ok(state.map_or(PublicationState::Confirmed, |(_, state)| state))
+    }
+
     /// Fails if the publisher of `id` has ended without a confirmation.
     pub(super) fn check_not_failed(&self, id: PublicationId) -> Result<(), HolderError> {
-        match self.read_state(&get_marker_path(&self.directory, id))? {
-            Some((_, state)) if state.has_failed() => Err(HolderError::Invalid(format!(
+        match self.read_publication_state(id)? {
+            state if state.has_failed() => Err(HolderError::Invalid(format!(
                 "the publisher of publication {id} has ended"
             ))),
             _ => Ok(()),

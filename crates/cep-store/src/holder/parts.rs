@@ -15,15 +15,16 @@ use cep_messages::publication::{PartNumber, PublicationId};
 use serde::{Deserialize, Serialize};
 
 use super::error::HolderError;
-use super::file_names::parse_part_number;
+use super::file_names::{PARTS_MIRROR_EXTENSION, parse_part_number};
 use super::index_file::{
     list_numbered, read_index, read_optional_index, remove_index, write_index,
 };
 use super::part::Part;
-use super::preserved::{preserve_parts, read_preserved_indexes};
+use super::preserved::{locate_copy, preserve_parts, read_preserved_indexes};
 use super::progress::{record_progress, run_steps_in_parallel};
 use crate::files::{
-    copy_file, create_directories, get_parent_directory, sync_directory, sync_file,
+    copy_file, create_directories, get_parent_directory, ignore_not_found, sync_directory,
+    sync_file,
 };
 use crate::io_error::IoContext;
 
@@ -49,6 +50,15 @@ pub(super) struct PartEntry {
 }
 
 impl PartEntry {
+    /// Returns whether the file of the part is the node's own copy of `--appendable`.
+    pub(super) fn is_preserved(&self) -> bool {
+        locate_copy(
+            &self.part.source.path,
+            get_parent_directory(&self.hashes_path),
+        )
+        .is_some()
+    }
+
     /// Only parts with equal keys can overlap.
     fn get_key(&self) -> (&str, u64) {
         let summary = &self.part.summary;
@@ -79,6 +89,8 @@ struct Candidate {
 pub(super) struct PartTable {
     /// The ID and the index file of each publication, also of those that have been replaced.
     pub publications: Vec<(PublicationId, PathBuf)>,
+    /// The numbers of the publications without a readable index.
+    pub unreadable_numbers: BTreeSet<u64>,
     /// The parts that no later publication has replaced.
     pub entries: Vec<PartEntry>,
     pub replaced_entries: Vec<PartEntry>,
@@ -93,7 +105,10 @@ impl PartTable {
         let mut descriptions = HashSet::new();
         let (mut candidates, mut part_indexes) = (Vec::new(), HashSet::new());
         for (number, path) in list_numbered(directory, PARTS_EXTENSION)?.into_iter().rev() {
-            let Some(publication) = read_optional_index::<Publication>(&path)? else {
+            let read = |path: &Path| read_optional_index::<Publication>(path).transpose();
+            let read_mirror = || read(&path.with_extension(PARTS_MIRROR_EXTENSION));
+            let Some(publication) = read(&path).or_else(read_mirror).transpose()? else {
+                table.unreadable_numbers.insert(number);
                 continue;
             };
             let lines = publication.description.lines();
@@ -184,8 +199,13 @@ pub(super) fn adopt_publication(incoming_path: &Path, directory: &Path) -> Resul
     )
     .and_then(|file| sync_file(&file))
     .context("write", &hashes_path)?;
+    let mirror_path = path.with_extension(PARTS_MIRROR_EXTENSION);
     if let Some(indexes) = read_preserved_indexes(incoming_path)? {
         preserve_parts(&mut publication.parts, &indexes, &path)?;
+        write_index(&mirror_path, &publication)?;
+    } else {
+        // An adoption that has failed may have left it.
+        ignore_not_found(fs::remove_file(&mirror_path)).context("remove", &mirror_path)?;
     }
     write_index(&path, &publication)
 }
@@ -205,6 +225,7 @@ pub(super) fn has_publications(directory: &Path) -> Result<bool, HolderError> {
 pub(super) fn remove_publications(directory: &Path) -> Result<(), HolderError> {
     for (_, path) in list_numbered(directory, PARTS_EXTENSION)? {
         remove_index(&path, HASHES_EXTENSION);
+        let _ = fs::remove_file(path.with_extension(PARTS_MIRROR_EXTENSION));
     }
     Ok(())
 }
@@ -214,7 +235,9 @@ pub(super) fn discard_publications(paths: &[PathBuf]) -> Result<(), HolderError>
     for path in paths {
         fs::remove_file(path).context("remove", path)?;
         // Hashes without an index are ignored, and are removed with their version.
-        let _ = fs::remove_file(path.with_extension(HASHES_EXTENSION));
+        for extension in [HASHES_EXTENSION, PARTS_MIRROR_EXTENSION] {
+            let _ = fs::remove_file(path.with_extension(extension));
+        }
     }
     let directory = paths.first().map(|path| get_parent_directory(path));
     directory.map_or(Ok(()), |path| {

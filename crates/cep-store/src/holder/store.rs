@@ -224,6 +224,18 @@ impl HolderStore {
         ids.map(|id| id..id + 1).collect()
     }
 
+    /// Returns the segments of `version` of which the node has copies of `--appendable`.
+    pub fn list_preserved_segments(&self, version: VersionId) -> RangeSet {
+        let Some(held) = self.get_version(version) else {
+            return RangeSet::new();
+        };
+        let bound = held.segments.values().map(|copy| &copy.bound);
+        let preserved = bound.filter(|bound| held.locate_preserved_copy(bound).is_some());
+        preserved
+            .map(|bound| bound.id.into()..u64::from(bound.id) + 1)
+            .collect()
+    }
+
     /// Returns each segment of which the node has a copy, with its size, in the order of their IDs.
     pub fn list_segment_sizes(&self) -> Vec<(VersionId, cep_layout::SegmentId, u64)> {
         let versions = Vec::from_iter(self.versions.read().clone());

@@ -60,7 +60,7 @@ impl HeldVersion {
                     tracing::warn!("{error}");
                 }
                 let mirror_path = backup_path.with_extension(MIRROR_EXTENSION);
-                if binding.segments.iter().any(is_stored_as_pinned)
+                if binding.segments.iter().any(needs_mirror)
                     && !mirror_path.exists()
                     && let Err(error) = write_index(&mirror_path, &binding)
                 {
@@ -121,8 +121,7 @@ impl HeldVersion {
     ) -> Result<(), HolderError> {
         binding.write_backup(&self.get_binding_path(number, BACKUP_EXTENSION))?;
         write_index(&self.get_binding_path(number, SEGMENTS_EXTENSION), &binding)?;
-        // Published files can be published again, but pinned bytes are unusable without their index.
-        if binding.segments.iter().any(is_stored_as_pinned) {
+        if binding.segments.iter().any(needs_mirror) {
             write_index(&self.get_binding_path(number, MIRROR_EXTENSION), &binding)?;
         }
         self.add_binding(number, binding);
@@ -268,6 +267,11 @@ pub(super) fn list_bindings(directory: &Path) -> Result<BTreeSet<u64>, HolderErr
     let mut indexes = list_numbered(directory, SEGMENTS_EXTENSION)?;
     indexes.extend(list_numbered(directory, MIRROR_EXTENSION)?);
     Ok(indexes.into_iter().map(|(number, _)| number).collect())
+}
+
+/// Published files can be published again, but the node's own copies are unusable without their index.
+pub(super) fn needs_mirror(bound: &BoundSegment) -> bool {
+    is_stored_as_pinned(bound) || super::preserved::parse_copy_path(&bound.source.path).is_some()
 }
 
 pub(super) fn is_stored_as_pinned(bound: &BoundSegment) -> bool {

@@ -6,11 +6,12 @@ mod policy;
 mod release;
 mod reload;
 mod removal;
+mod replicas;
 mod surplus;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use cep_layout::{Extent, Hash, RangeSet, VersionId, VersionInfo};
@@ -23,9 +24,7 @@ use rayon::prelude::*;
 
 use super::binding::{Assignments, Binding, SealedRecords, check_binding_space};
 use super::error::HolderError;
-use super::file_names::EDGES_EXTENSION;
 use super::file_sync::sync_changed_file;
-use super::fragment::FetchBlock;
 use super::index_file::{read_index, write_index};
 use super::layer_table::CHAIN_FILE_NAME;
 use super::part_tree::PartTree;
@@ -211,6 +210,9 @@ impl HolderWriter {
         }
         let mut states = self.store.markers.list_unconfirmed()?;
         states.retain(|id, _| failed.contains(id));
+        states
+            .keys()
+            .try_for_each(|&id| self.remove_pending_replica(id))?;
         for version in self.store.directory.list_versions()? {
             self.discard_publications(version, |id| {
                 states
@@ -317,12 +319,13 @@ impl HolderWriter {
         // After a failure, receivers must not wait for the segments, although the node tries again.
         self.store.unbound_versions.lock().remove(&version);
         self.store.open_children.lock().remove(&version);
-        result?;
-        self.remove_unused_copies(version, &BTreeSet::new())?;
+        self.confirm_layer(records.version);
+        self.remove_unused_copies(version, &result?)?;
         remove_publications(&self.store.directory.get_version_directory(version))
     }
 
-    fn add_part_bindings(&mut self, records: &SealedRecords) -> Result<(), HolderError> {
+    /// Returns the numbers of the publications without a readable index. Their copies may be the only ones.
+    fn add_part_bindings(&mut self, records: &SealedRecords) -> Result<BTreeSet<u64>, HolderError> {
         let version = records.version.id;
         self.get_table(version)?;
         let mut table = self.tables.remove(&version).unwrap_or_default();
@@ -337,9 +340,9 @@ impl HolderWriter {
                         .any(|(id, _)| states.contains_key(id))
                 });
         for assignments in run_on_all_cores(|| Ok(records.assign_segments(&table)))? {
-            self.add_binding(&assignments, records, |_, _| Ok(()))?;
+            self.add_binding(&assignments, records)?;
         }
-        Ok(())
+        Ok(table.unreadable_numbers)
     }
 
     /// Discards the failed publications of `version`, and returns the file names of the others.
@@ -391,39 +394,6 @@ impl HolderWriter {
                 .entries
                 .par_iter()
                 .try_for_each(|entry| check_part(entry, |_| true))
-        })
-    }
-
-    /// Keeps a staged publication as a replica if it equals the sealed content. `records` describes
-    /// those of its files that the version has, which has no parent.
-    pub fn add_replica(
-        &mut self,
-        publication: PublicationId,
-        records: &SealedRecords,
-        fetch_block: &mut FetchBlock,
-    ) -> Result<RangeSet, HolderError> {
-        self.check_staged_files(publication, records)?;
-        self.add_layer_replica(publication, records, fetch_block)
-    }
-
-    /// Keeps a staged publication, which has passed [`Self::check_staged_files`], as a replica of the
-    /// segments in `records` if it equals their content. Those belong to one layer. `fetch_block` is needed only for the segments of
-    /// which the publication has some but not all bytes. Returns the segments of which it has any.
-    pub fn add_layer_replica(
-        &mut self,
-        publication: PublicationId,
-        records: &SealedRecords,
-        fetch_block: &mut FetchBlock,
-    ) -> Result<RangeSet, HolderError> {
-        let table = self.load_staged(publication)?;
-        // One publication has each byte in one file.
-        let assignments = run_on_all_cores(|| Ok(records.assign_segments(&table).remove(0)))?;
-        self.add_binding(&assignments, records, |binding, trees_path| {
-            replica::check_content(binding, records)?;
-            replica::add_fragments(&table, records, fetch_block, binding, trees_path)?;
-            self.store.markers.check_not_failed(publication)?;
-            let ids = binding.segments.iter().map(|segment| u64::from(segment.id));
-            Ok(ids.map(|id| id..id + 1).collect())
         })
     }
 
@@ -494,30 +464,25 @@ impl HolderWriter {
         Ok(&self.tables[&version])
     }
 
-    /// Binds the segments of `assignments`, if `complete` succeeds. That function gets the
-    /// binding and the path of its trees, and may add to both.
-    fn add_binding<T>(
+    fn add_binding(
         &self,
         assignments: &Assignments,
         records: &SealedRecords,
-        complete: impl FnOnce(&mut Binding, &Path) -> Result<T, HolderError>,
-    ) -> Result<T, HolderError> {
+    ) -> Result<(), HolderError> {
         let id = records.version.id;
         let mut version = self.prepare_version(records.version)?;
         let (number, trees_path) = version.allocate_binding()?;
-        let (output, binding) = run_on_all_cores(|| records.write_trees(assignments, &trees_path))
-            .and_then(|mut binding| Ok((complete(&mut binding, &trees_path)?, binding)))
+        let binding = run_on_all_cores(|| records.write_trees(assignments, &trees_path))
             .inspect_err(|_| {
                 // A process that has taken the directory over may have used this number.
                 if self.store.check_directory().is_ok() {
-                    let _ = fs::remove_file(trees_path.with_extension(EDGES_EXTENSION));
                     let _ = fs::remove_file(&trees_path);
                 }
             })?;
         self.store.check_directory()?;
         version.commit_binding(number, binding)?;
         self.store.set_version(id, Some(version));
-        Ok(output)
+        Ok(())
     }
 }
 
@@ -534,8 +499,12 @@ impl UncheckedParts {
         let trusts_fingerprint = |file: &File| !self.is_inherited && has_reliable_timestamps(file);
         let check = |entry| check_part(entry, trusts_fingerprint);
         run_on_all_cores(|| self.entries.par_iter().try_for_each(check))?;
+        let entries = (0..).zip(&self.entries);
+        let preserved = entries.filter(|(_, entry)| entry.is_preserved());
+        let preserved_parts = preserved.map(|(index, _)| index..index + 1).collect();
         let parts = self.entries.into_iter().map(|entry| entry.part.summary);
         Ok(PartPage {
+            preserved_parts,
             parts: parts.collect(),
             is_last: self.is_last,
         })

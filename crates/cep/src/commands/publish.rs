@@ -121,13 +121,13 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<u8> {
         },
     };
     let mut termination = Termination::listen()?;
-    let summary = tokio::select! {
-        result = client.publish_with_parent(options, parent) => result?,
-        signal = termination.wait() => {
-            let name = get_signal_name(signal);
-            return Err(Error::retry(format_args!("interrupted by {name}")).into());
-        }
+    let interruption = async {
+        let name = get_signal_name(termination.wait().await);
+        Error::retry(format_args!("interrupted by {name}"))
     };
+    let summary = client
+        .publish_unless_interrupted(options, parent, interruption)
+        .await?;
     print_line(format_args!(
         "{} {}: {}, {} bytes",
         if summary.is_replica {

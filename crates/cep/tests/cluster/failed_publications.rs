@@ -29,6 +29,7 @@ fn start_publication(
     let marker = PublicationMarker::create(&directory, publication).unwrap();
     let request = PublishRequest {
         parent: None,
+        is_confirmed: false,
         name: "ocean@v1".parse().unwrap(),
         node: directory.read_identity().unwrap().unwrap().node,
         publication,

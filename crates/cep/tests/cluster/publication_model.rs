@@ -145,6 +145,7 @@ impl Model {
         let version_index = self.get_open_index();
         let request = PublishRequest {
             parent: None,
+            is_confirmed: false,
             name: format!("ocean@v{version_index}").parse().unwrap(),
             node: directory.read_identity().unwrap().unwrap().node,
             publication: id,

@@ -120,6 +120,7 @@ impl Fixture {
         let publisher_calls = [
             CatalogCall::Publish(PublishRequest {
                 parent: None,
+                is_confirmed: false,
                 name: name.clone(),
                 node,
                 publication: PublicationId(1),

@@ -37,6 +37,7 @@ async fn publish_version(publisher: &SchedulerClient, index: u64, job: &Job) -> 
     let publish = async |node| {
         let request = PublishRequest {
             parent: None,
+            is_confirmed: false,
             name: name.clone(),
             node,
             publication: PublicationId(index),
@@ -95,6 +96,7 @@ async fn run_tasks(site: &Site, node: NodeId, client: &SchedulerClient) -> Resul
                 Task::ListParts { version, .. } => {
                     let parts = jobs[&version].parts.iter().filter(|part| part.0 == node);
                     TaskOutput::Parts(PartPage {
+                        preserved_parts: Default::default(),
                         parts: parts.map(|part| part.1.clone()).collect(),
                         is_last: true,
                     })

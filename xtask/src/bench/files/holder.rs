@@ -121,7 +121,11 @@ impl SyntheticHolder {
                 };
                 let list = move || files.take(PAGE_PART_COUNT).map(create_part).collect();
                 let parts = tokio::task::spawn_blocking(list).await?;
-                TaskOutput::Parts(PartPage { parts, is_last })
+                TaskOutput::Parts(PartPage {
+                    preserved_parts: Default::default(),
+                    parts,
+                    is_last,
+                })
             }
             Task::Bind { version } => {
                 self.check_records(version.id).await?;

@@ -178,6 +178,7 @@ impl Site {
     async fn publish(&self, holder: u32) -> Result<()> {
         let request = PublishRequest {
             parent: None,
+            is_confirmed: false,
             name: self.name.clone(),
             node: NodeId(holder.into()),
             publication: PublicationId(holder.into()),

@@ -209,6 +209,24 @@ impl Fixture {
     }
 }
 
+impl HolderWriter {
+    /// Adds a replica to a version without a parent, as the node does for a publisher without a marker.
+    fn add_replica(
+        &mut self,
+        publication: PublicationId,
+        records: &SealedRecords,
+        fetch_block: &mut FetchBlock,
+    ) -> Result<RangeSet, HolderError> {
+        self.check_staged_files(publication, records)?;
+        let layer = (
+            SealedRecords { ..*records },
+            Box::new(fetch_block) as Box<FetchBlock>,
+        );
+        self.stage_replica(publication, std::iter::once(layer), &[].into())?;
+        Ok(self.settle_replica(publication)?.remove(0).1)
+    }
+}
+
 fn select_bytes(content: &[u8], offsets: &RangeSet) -> Vec<u8> {
     offsets
         .iter()

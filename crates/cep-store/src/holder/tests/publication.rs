@@ -702,3 +702,35 @@ fn start_takes_the_existing_directories_of_copies_from_other_users() {
     let modes = paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o777);
     assert_eq!(modes, [0o700; 2]);
 }
+
+#[test]
+fn replica_is_served_only_if_its_publisher_confirms_it() {
+    for is_confirmed in [false, true] {
+        let mut fixture = Fixture::new();
+        let sealed = Sealed::new(&fixture.content, &[(0..FILE_BYTES).into()]);
+        let staged = fixture.stage(&fixture.describe_source(&[])).unwrap();
+        let mut marker = PublicationMarker::create(&fixture.store.directory, staged.id).unwrap();
+        let layer = (
+            sealed.get_records(),
+            Box::new(|_: &_, _: &_| None) as Box<FetchBlock>,
+        );
+        (fixture
+            .writer
+            .stage_replica(staged.id, std::iter::once(layer), &[].into()))
+        .unwrap();
+        assert_eq!(fixture.writer.settle_replica(staged.id).unwrap(), []);
+        assert_eq!(fixture.store.list_held_versions(), []);
+
+        if is_confirmed {
+            marker.confirm().unwrap();
+        }
+        let id = staged.id;
+        drop((marker, staged));
+        let mut fixture = fixture.restart();
+        assert_eq!(fixture.writer.list_pending_replicas().unwrap(), [id].into());
+        fixture.writer.settle_replica(id).unwrap();
+
+        assert_eq!(fixture.find_missing_bytes(&sealed).is_empty(), is_confirmed);
+        assert_eq!(fixture.writer.list_pending_replicas().unwrap(), [].into());
+    }
+}

@@ -19,7 +19,7 @@ use crate::holder::index_file::{read_index, write_index};
 use crate::holder::progress::record_progress;
 use crate::holder::scrub::page_cache::evict_file;
 use crate::holder::segment::HeldSegment;
-use crate::holder::version::HeldVersion;
+use crate::holder::version::{HeldVersion, needs_mirror};
 use crate::io_error::IoContext;
 
 /// The number of runs from which the record of a version starts anew.
@@ -65,7 +65,10 @@ fn is_index_readable(copy: &HeldSegment) -> bool {
 }
 
 fn repair_binding(held: &HeldVersion, copy: &HeldSegment) -> Result<(), HolderError> {
-    let mirror = copy.is_pinned().then_some(MIRROR_EXTENSION);
+    let mut copies = held.segments.values();
+    let has_mirror = copy.is_pinned()
+        || copies.any(|it| it.binding_number == copy.binding_number && needs_mirror(&it.bound));
+    let mirror = has_mirror.then_some(MIRROR_EXTENSION);
     for extension in [SEGMENTS_EXTENSION].into_iter().chain(mirror) {
         let path = copy.trees_path.with_extension(extension);
         evict_file(&path);

@@ -12,6 +12,7 @@ use super::removal::list_entries;
 use crate::files::{copy_file, ignore_not_found, sync_file};
 use crate::holder::error::HolderError;
 use crate::holder::file_names::{DATA_EXTENSION, EDGES_EXTENSION, TREES_EXTENSION};
+use crate::holder::preserved::link_copies;
 use crate::holder::version::{HeldVersion, is_stored_as_pinned};
 use crate::io_error::IoContext;
 
@@ -26,6 +27,13 @@ impl HolderWriter {
         for &number in &orphan.binding_numbers {
             let added = self.add_orphaned_binding(orphan, number);
             result = result.and(added.map(|()| orphan.remove_binding_files(number)));
+        }
+        if result.is_ok() {
+            // Several bindings may share one of them.
+            let copies = orphan.segments.values();
+            for path in copies.filter_map(|copy| orphan.locate_preserved_copy(&copy.bound)) {
+                ignore_not_found(fs::remove_file(&path)).context("remove", &path)?;
+            }
         }
         let paths = list_entries(directory)?;
         let is_check_result = |path: &Path| path.ends_with("health") || path.ends_with("missing");
@@ -52,12 +60,15 @@ impl HolderWriter {
         if segments.is_empty() {
             return Ok(());
         }
-        for bound in segments {
-            bound.is_verified = false;
-        }
         let mut version = self.prepare_version(&orphan.info)?;
         let (number, trees_path) = version.allocate_binding()?;
         version.remove_binding_files(number);
+        for bound in segments {
+            bound.is_verified = false;
+        }
+        link_copies(&mut binding, &trees_path, |bound| {
+            orphan.locate_preserved_copy(bound)
+        })?;
         if has_data {
             let data_path = trees_path.with_extension(DATA_EXTENSION);
             fs::hard_link(&source_data, &data_path).context("create", &data_path)?;

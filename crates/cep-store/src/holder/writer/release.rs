@@ -18,11 +18,11 @@ use crate::holder::index_file::write_index;
 use crate::holder::preserved::parse_copy_path;
 use crate::holder::progress::record_progress;
 use crate::holder::version::{
-    HeldVersion, is_stored_as_pinned, list_bindings, read_index_if_readable,
+    HeldVersion, is_stored_as_pinned, list_bindings, needs_mirror, read_index_if_readable,
 };
 
 impl HolderWriter {
-    /// Stops serving the published files of the `unused` segments of `layer`, and deletes the pinned
+    /// Stops serving the published files of the `unused` segments of `layer`, and deletes the node's own
     /// copies of the `freed` ones. A binding without a readable index stays as it is.
     pub fn release_segments(
         &mut self,
@@ -38,7 +38,8 @@ impl HolderWriter {
             return Ok(());
         };
         let is_dropped = |segment: &BoundSegment, is_pinned: bool| {
-            if is_pinned { freed } else { unused }.contains(segment.id.into())
+            let is_own_copy = is_pinned || held.locate_preserved_copy(segment).is_some();
+            if is_own_copy { freed } else { unused }.contains(segment.id.into())
         };
         let dropped =
             (held.segments.values()).filter(|copy| is_dropped(&copy.bound, copy.is_pinned()));
@@ -59,6 +60,7 @@ impl HolderWriter {
                 return Ok(());
             };
             let has_pinned_copies = binding.segments.iter().any(is_stored_as_pinned);
+            let has_mirror = binding.segments.iter().any(needs_mirror);
             let dropped = (binding.segments).extract_if(.., |segment| {
                 is_dropped(segment, is_stored_as_pinned(segment))
             });
@@ -74,13 +76,15 @@ impl HolderWriter {
                 version.remove_binding_files(number);
                 version.binding_numbers.remove(&number);
             } else {
-                if has_pinned_copies {
-                    if let Err(error) = punch_holes(&get_path(DATA_EXTENSION), &dropped) {
-                        tracing::warn!(
-                            "cannot free a part of {:?}: {error}",
-                            get_path(DATA_EXTENSION)
-                        );
-                    }
+                if has_pinned_copies
+                    && let Err(error) = punch_holes(&get_path(DATA_EXTENSION), &dropped)
+                {
+                    tracing::warn!(
+                        "cannot free a part of {:?}: {error}",
+                        get_path(DATA_EXTENSION)
+                    );
+                }
+                if has_mirror {
                     write_index(&get_path(MIRROR_EXTENSION), &binding)?;
                 }
                 write_index(&get_path(SEGMENTS_EXTENSION), &binding)?;

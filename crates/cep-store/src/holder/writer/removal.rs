@@ -7,7 +7,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use cep_layout::{VersionId, VersionInfo};
+use cep_layout::{Lineage, VersionId, VersionInfo};
 
 use super::HolderWriter;
 use crate::files::{
@@ -18,6 +18,7 @@ use crate::holder::error::HolderError;
 use crate::holder::file_names::{DATA_EXTENSION, SEGMENTS_EXTENSION};
 use crate::holder::index_file::list_numbered;
 use crate::holder::parts::has_publications;
+use crate::holder::preserved::parse_copy_path;
 use crate::holder::progress::record_progress;
 use crate::holder::version::HeldVersion;
 use crate::io_error::IoContext;
@@ -36,13 +37,14 @@ impl HolderWriter {
             || !list_numbered(&directory, SEGMENTS_EXTENSION)?.is_empty())
     }
 
-    /// Returns the directory of `version` if it has pinned copies, with or without their indexes.
+    /// Returns the directory of `version` if it has pinned copies or those of `--appendable`, with or
+    /// without their indexes.
     pub fn find_pinned_directory(
         &self,
         version: VersionId,
     ) -> Result<Option<PathBuf>, HolderError> {
         let directory = self.get_version_directory(version);
-        Ok(has_pinned_copies(&directory)?.then_some(directory))
+        Ok(has_own_copies(&directory)?.then_some(directory))
     }
 
     /// Stops serving `version` and removes the node's own files of it, pinned copies included. The
@@ -76,6 +78,32 @@ impl HolderWriter {
         result
     }
 
+    /// Directs the pulls of its segments to `layer`, which the catalog has. Orphans the lost layers
+    /// that have had the same segments, so that none is served after a start without a leader.
+    pub fn confirm_layer(&mut self, layer: &VersionInfo) {
+        self.store.confirm_layer(layer);
+        let (chain, segments) = match &layer.lineage {
+            Lineage::Layer {
+                chain, segments, ..
+            } => (*chain, segments.clone()),
+            // A root that was open in a restored backup keeps its ID, and can be sealed with more segments.
+            _ => {
+                let held = self
+                    .store
+                    .get_version(layer.id)
+                    .filter(|held| held.info == *layer);
+                let last = held.and_then(|held| Some(held.segments.last_key_value()?.0.0));
+                (layer.id, 0..last.map_or(0, |id| id + 1))
+            }
+        };
+        let overlapping = self.store.layers.read().list_overlapping(chain, segments);
+        for id in overlapping.into_iter().filter(|&id| id != layer.id) {
+            if let Err(error) = self.release_version(id) {
+                tracing::warn!("cannot orphan a version that the catalog has lost: {error}");
+            }
+        }
+    }
+
     /// Returns the directories in `orphaned` that have a readable index, each with its version.
     pub fn list_orphans(&mut self) -> Result<Vec<(PathBuf, VersionInfo)>, HolderError> {
         let mut known = std::mem::take(&mut self.orphans);
@@ -92,11 +120,11 @@ impl HolderWriter {
             .collect())
     }
 
-    /// Returns the directories in `orphaned` that have pinned copies, with or without their indexes.
+    /// Returns the directories in `orphaned` that have pinned copies or those of `--appendable`.
     pub fn list_pinned_orphans(&self) -> Result<Vec<PathBuf>, HolderError> {
         let mut orphans = Vec::new();
         for path in list_entries(&self.get_orphaned_directory())? {
-            if !path.is_file() && has_pinned_copies(&path)? {
+            if !path.is_file() && has_own_copies(&path)? {
                 orphans.push(path);
             }
         }
@@ -159,6 +187,11 @@ impl HolderWriter {
 
 fn has_pinned_copies(directory: &Path) -> Result<bool, HolderError> {
     Ok(!list_numbered(directory, DATA_EXTENSION)?.is_empty())
+}
+
+fn has_own_copies(directory: &Path) -> Result<bool, HolderError> {
+    let is_preserved = |path: &PathBuf| parse_copy_path(path).is_some();
+    Ok(has_pinned_copies(directory)? || list_entries(directory)?.iter().any(is_preserved))
 }
 
 /// Returns the paths in `directory`, which need not exist.
