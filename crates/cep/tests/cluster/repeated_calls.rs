@@ -203,6 +203,7 @@ fn changes_of_versions_take_effect_once() {
         },
     );
     let request = PublishRequest {
+        is_confirmed: false,
         name: parse_name("ocean@v3"),
         node: fixture.get_node_id("node-0"),
         publication: PublicationId(1),
