@@ -46,6 +46,7 @@ would miss the loss once any other dataset had been set, so the log keeps the la
 ## The model test
 
 `replication/model.rs` runs 500 seeds of 300 steps on the real state machine and the real decisions, and asserts against the true files. It takes under a second.
+I disabled eight rules in turn, and it failed for each within 38 seeds. Its first version missed one of them, and needed 241 seeds for two others: it seldom gave two nodes of one host the same file.
 
 ## Wrong guesses
 

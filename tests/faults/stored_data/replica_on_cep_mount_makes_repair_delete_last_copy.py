@@ -46,6 +46,7 @@ def find_violations() -> Iterator[str]:
     # The mount's memory may still have the bytes.
     mount.terminate()
     mount.wait(20)
+    subprocess.run(["umount", "--lazy", mount_point], check=True)
     cluster.start_command("mount", mount_point)
     wait_until(mount_point.is_mount, "second mount")
     if status := cluster.download_file(VERSION, data, timeout_s=100):
