@@ -76,11 +76,13 @@ pub(crate) fn evict_clean_pages(file: &File) -> io::Result<()> {
 /// server, and only some file systems report their errors through it.
 pub fn sync_filesystem(directory: &File) -> io::Result<bool> {
     rustix::fs::syncfs(directory)?;
+    Ok(has_reliable_syncfs(directory))
+}
+
+/// Returns what a successful [`sync_filesystem`] would.
+pub(crate) fn has_reliable_syncfs(directory: &File) -> bool {
     let system = rustix::system::uname();
-    Ok(
-        is_local_filesystem(directory)
-            && reports_syncfs_errors(&system.release().to_string_lossy()),
-    )
+    is_local_filesystem(directory) && reports_syncfs_errors(&system.release().to_string_lossy())
 }
 
 fn reports_syncfs_errors(kernel_release: &str) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! A leaf is pulled only while it is missing and not in flight, so no byte moves twice.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -41,6 +42,9 @@ pub(super) struct Coverage {
     /// Beyond the window of a stream.
     pub deferred: RangeSet,
     unverified: PositionSet,
+    /// The unverified positions that an update can compare only after it has received missing ones
+    /// of the same segment.
+    compared: BTreeMap<SegmentId, RangeSet>,
     /// Removed from `missing` or `unverified` since the last call of `take_completed_cells`.
     resolved: PositionSet,
 }
@@ -68,6 +72,7 @@ impl Coverage {
             in_flight: PositionSet::new(),
             deferred: RangeSet::new(),
             unverified: PositionSet::new(),
+            compared: BTreeMap::new(),
             resolved: PositionSet::new(),
         }
     }
@@ -76,8 +81,39 @@ impl Coverage {
         self.missing.is_empty() && self.unverified.is_empty()
     }
 
+    /// Returns whether some unverified positions can be resolved without a source.
     pub fn is_verifying(&self) -> bool {
-        !self.unverified.is_empty()
+        let blocked = self.get_blocked();
+        let is_blocked =
+            |range: &Range<u64>| blocked.iter_within(range.clone()).next().as_ref() == Some(range);
+        !self.unverified.iter().all(is_blocked)
+    }
+
+    pub fn set_compared(&mut self, segment: SegmentId, leaves: &RangeSet) {
+        match leaves.is_empty() {
+            true => self.compared.remove(&segment),
+            false => (self.compared).insert(segment, self.positions.absorb_gaps(segment, leaves)),
+        };
+    }
+
+    /// Returns the compared positions that wait for missing ones. They are not pulled, but need a holder.
+    pub fn get_blocked(&self) -> RangeSet {
+        let has_missing = |&segment: &SegmentId| {
+            let range = self.positions.get_segment(segment).map(|it| it.get_range());
+            range.is_some_and(|range| clip(&self.missing, range).next().is_some())
+        };
+        let sets = self
+            .compared
+            .iter()
+            .filter(|(segment, _)| has_missing(segment));
+        self.intersect_unverified(&sets.flat_map(|(_, positions)| positions).collect())
+    }
+
+    /// Returns whether a cell of `positions` lacks only unverified positions.
+    pub fn has_unverified_cell(&self, positions: &RangeSet) -> bool {
+        let [unverified, missing] = [&self.unverified, &self.missing]
+            .map(|set| self.positions.collect_cells(intersect(set, positions)));
+        !unverified.subtract(&missing).is_empty()
     }
 
     pub fn has_in_flight(&self, positions: &RangeSet) -> bool {

@@ -68,7 +68,13 @@ impl Worker {
             return;
         }
         let (missing, positions) = (self.coverage.get_missing(), &self.coverage.positions);
-        (self.watch).update(now, monitor, positions, &missing, Scope::default());
+        (self.watch).update(
+            now,
+            monitor,
+            positions,
+            &missing.union(&self.coverage.get_blocked()),
+            Scope::default(),
+        );
         if (self.leader).take_periodic_refresh(now, &self.watch.get_verdict().unsupported) {
             self.actions.push_back(Action::RefreshHolders);
         }

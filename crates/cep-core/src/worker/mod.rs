@@ -290,6 +290,14 @@ impl Worker {
         self.coverage.add_unverified(segment, leaves);
     }
 
+    /// Replaces the unverified leaves of `segment` that stay so until missing ones of it have arrived, as in
+    /// an update. While they wait, they are watched and reported like missing ones.
+    pub fn set_compared(&mut self, segment: SegmentId, leaves: &RangeSet) {
+        self.coverage.set_compared(segment, leaves);
+        // The last check may have taken the earlier ones for blocked.
+        self.report.is_exhaustive = false;
+    }
+
     /// Resumed `leaves`, which have `selected_bytes`, are intact.
     pub fn handle_verified(&mut self, segment: SegmentId, leaves: &RangeSet, selected_bytes: u64) {
         self.coverage.add_held(segment, leaves);

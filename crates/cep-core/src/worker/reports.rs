@@ -15,6 +15,13 @@ impl Worker {
             .assignments
             .extract_if(.., |_, assignment| assignment.has_ended(&self.coverage));
         let results: Vec<_> = ended
+            .inspect(|(_, assignment)| {
+                // Only a snapshot tells the leader that a cell is neither missing nor held. Until then it
+                // would assign that cell again, in place of those that the verification waits for.
+                if self.coverage.has_unverified_cell(&assignment.positions) {
+                    self.reporter.request_snapshot();
+                }
+            })
             .filter_map(|(_, assignment)| assignment.into_result(&self.coverage))
             .collect();
         if results.is_empty() {

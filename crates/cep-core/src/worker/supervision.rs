@@ -101,8 +101,9 @@ impl Worker {
             return;
         }
         self.check_sources(now);
-        let (watched, mut scope) = (missing.union(&cached), self.leader.get_scope(now));
-        scope.has_unplanned_positions = !cached.is_empty();
+        let unplanned = cached.union(&self.coverage.get_blocked());
+        let (watched, mut scope) = (missing.union(&unplanned), self.leader.get_scope(now));
+        scope.has_unplanned_positions = !unplanned.is_empty();
         (self.watch).update(now, monitor, &self.coverage.positions, &watched, scope);
         self.ping_unused_holders(now, monitor, &missing);
         self.verify_throttled_nodes(now, monitor);

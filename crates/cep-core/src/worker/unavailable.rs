@@ -22,9 +22,9 @@ impl Worker {
     /// Returns the unavailable selected bytes as disjoint extents, in no particular order.
     pub fn list_unavailable(&self) -> Vec<UnavailableExtent> {
         let positions = &self.coverage.positions;
-        let mut extents = Vec::new();
+        let (mut extents, blocked) = (Vec::new(), self.coverage.get_blocked());
         for (reason, set) in &self.report.groups {
-            let missing = self.coverage.intersect_missing(set);
+            let missing = (self.coverage.intersect_missing(set)).union(&blocked.intersect(set));
             let parts: Vec<_> = missing
                 .iter()
                 .flat_map(|range| positions.split(range))

@@ -529,10 +529,6 @@ impl Driver {
 
     /// Continues the verification after `delay`, in which the probes of an update may arrive.
     fn await_probes(&mut self, delay: Duration) {
-        // The request ends only when no leaf is unverified.
-        if self.get_report_state() == ReportState::Confirmed {
-            self.store.abandon_probes();
-        }
         self.disk_tasks.spawn(async move {
             tokio::time::sleep(delay).await;
             Ok(DiskResult::Verified {
@@ -551,6 +547,7 @@ impl Driver {
                 receiver.update(|worker, _| {
                     worker.handle_verified(step.segment, &step.intact, step.requested_bytes);
                     worker.handle_lost(step.segment, &step.damaged);
+                    worker.set_compared(step.segment, &step.compared);
                 });
                 resumed_bytes += step.requested_bytes;
                 if Instant::now() >= deadline {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use cep_layout::{Hash, VersionName};
 use cep_session::{Error, SchedulerClient, catalog};
-use cep_store::worker::read_unfinished_request;
+use cep_store::worker::{StoredRequest, read_unfinished_request};
 
 use super::{Destination, Query};
 
@@ -18,7 +18,7 @@ impl Query {
     /// If the same query has an unfinished request at `output`, that keeps its version. Otherwise
     /// the leader resolves the alias. Pass the result to
     /// [`Transfer::start_checked`](super::Transfer::start_checked), which stores it for a rerun.
-    /// If the version then turns out to be removed, resolve the alias again without `output`.
+    /// If the version then is not found, as after a removal or a restore, resolve the alias again without `output`.
     pub async fn resolve_latest(
         &mut self,
         client: &SchedulerClient,
@@ -44,7 +44,7 @@ impl Query {
     }
 
     /// Returns the version of this query's unfinished request at `output`. Blocks on disk I/O.
-    pub(super) fn find_unfinished_version(
+    pub fn find_unfinished_version(
         &self,
         client: &SchedulerClient,
         titles: &[String],
@@ -53,6 +53,22 @@ impl Query {
         let stored = read_unfinished_request(output)?;
         let version = &stored.layout.version().name;
         (stored.key == self.compute_alias_key(client, titles, version)).then(|| version.clone())
+    }
+
+    /// Returns whether `stored` is a request for every file of a version, by its spelling and not only
+    /// because its paths happen to match all of them.
+    pub(super) fn is_whole_version_query(client: &SchedulerClient, stored: &StoredRequest) -> bool {
+        let name = &stored.layout.version().name;
+        let alias = format!("{}@latest", name.get_dataset()).parse().ok();
+        alias.into_iter().chain([name.clone()]).any(|version| {
+            let (paths, patterns) = (Vec::new(), Vec::new());
+            let query = Self {
+                version,
+                paths,
+                patterns,
+            };
+            stored.key == query.compute_alias_key(client, &[], name)
+        })
     }
 
     /// The key includes `version`, so that no rerun takes an output of another version for its own.

@@ -13,7 +13,7 @@ use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::{OutputForm, read_request};
 use serde::Serialize;
 
-use super::Holders;
+use super::{AliasKey, Holders};
 
 /// Bytes of one version.
 #[derive(Clone, Debug, Serialize)]
@@ -99,9 +99,20 @@ impl Query {
     }
 
     /// Returns whether an earlier run of this query and `titles`, in the cluster of `client`, has stored the state
-    /// of `output`. Blocks on disk I/O.
-    pub fn has_state(&self, client: &SchedulerClient, titles: &[String], output: &Path) -> bool {
-        read_request(output).is_some_and(|stored| stored.key == self.compute_key(client, titles))
+    /// of `output`. `alias_key` is the result of [`Self::resolve_latest`]. Blocks on disk I/O.
+    pub fn has_state(
+        &self,
+        client: &SchedulerClient,
+        (titles, alias_key): (&[String], Option<AliasKey>),
+        output: &Path,
+    ) -> bool {
+        read_request(output).is_some_and(|stored| match alias_key {
+            // That key precedes the expansion of globs, so it does not show that the paths are names.
+            Some(key) => {
+                stored.key == key.0 && self.paths.iter().all(|path| has_path(&stored.layout, path))
+            }
+            None => stored.key == self.compute_key(client, titles),
+        })
     }
 
     /// Like [`Self::has_state`], but only if a leader has acknowledged a run.
@@ -170,6 +181,17 @@ impl Query {
             },
         }
     }
+}
+
+/// Returns whether `layout` has the file `path`, or one in that directory.
+fn has_path(layout: &RequestLayout, path: &str) -> bool {
+    let find_next = |start: &str| {
+        let files = layout.files();
+        let index = files.partition_point(|file| file.name.as_str() < start);
+        files.get(index).map_or("", |file| &file.name)
+    };
+    let prefix = format!("{}/", path.trim_end_matches('/'));
+    path.is_empty() || find_next(path) == path || find_next(&prefix).starts_with(&prefix)
 }
 
 fn build_extent(patterns: Vec<Pattern>) -> Result<Extent, Error> {

@@ -28,7 +28,7 @@ use super::holders::HeldSegments;
 use super::prior_wait::StartupWait;
 use super::stages::Stages;
 use super::waiting::LeaderWait;
-use super::{AliasKey, Attachment, Destination, GetRequest, Holders, ResolvedQuery};
+use super::{AliasKey, Attachment, Destination, GetRequest, Holders, Query, ResolvedQuery};
 use crate::agent::{Feed, select_task_window};
 use crate::pool::Pool;
 use crate::pull::Receiver;
@@ -107,7 +107,9 @@ pub(super) async fn start(
             store_cell.cancellation.clone(),
         );
         match opened.await {
-            Err(error) if error.is_version_removed && resumed_output.take().is_some() => {}
+            // The version of the unfinished request may have been removed, or lost in a restore.
+            Err(error)
+                if error.kind() == ErrorKind::NotFound && resumed_output.take().is_some() => {}
             result => break result?,
         }
     };
@@ -353,8 +355,10 @@ async fn open_store(
         form: query.form.clone(),
         layout: query.layout.clone(),
     };
+    let is_mirror =
+        (lock.get_request()).is_some_and(|it| Query::is_whole_version_query(client, it));
     let store = wait
-        .wait_for_disk(move || WorkerStore::open(lock, stored))
+        .wait_for_disk(move || WorkerStore::open(lock.with_whole_version(is_mirror), stored))
         .await??;
     let open = if is_offline {
         Opened::ResumedOffline

@@ -82,6 +82,12 @@ impl MountTable {
         Some(&self.find_mount(path)?.1.id)
     }
 
+    /// Returns a mount point that is the canonical `directory`, or is below it.
+    pub(crate) fn find_mount_point_within(&self, directory: &Path) -> Option<&Path> {
+        let paths = self.0.keys().map(Path::new);
+        paths.filter(|path| path.starts_with(directory)).min()
+    }
+
     fn find_mount<'a>(&self, path: &'a Path) -> Option<(&'a Path, &Mount)> {
         let mut ancestors = path.ancestors();
         ancestors.find_map(|path| Some((path, self.0.get(path.as_os_str())?)))

@@ -59,6 +59,7 @@ pub(super) struct BlockIndex {
     generation: u64,
     /// Spans that were held and have not been reported as lost.
     lost_spans: Vec<(SegmentId, RangeSet)>,
+    has_had_damage: bool,
 }
 
 impl BlockIndex {
@@ -71,6 +72,7 @@ impl BlockIndex {
             held_bytes: 0,
             generation: 0,
             lost_spans: Vec::new(),
+            has_had_damage: false,
         }
     }
 
@@ -124,6 +126,7 @@ impl BlockIndex {
         if self.entries.remove(&old_entry.get_key(segment)).is_none() {
             return;
         }
+        self.has_had_damage = true;
         if let Some(entry) = new_entry {
             self.insert_entry(segment, entry);
         }
@@ -145,6 +148,11 @@ impl BlockIndex {
             .entries
             .extract_if(.., |key, entry| predicate(key.0, &entry.bounds));
         removed.map(|(_, entry)| entry).collect()
+    }
+
+    /// Returns whether any entry has been retired.
+    pub fn has_had_damage(&self) -> bool {
+        self.has_had_damage
     }
 
     pub fn has_lost_spans(&self) -> bool {

@@ -40,7 +40,8 @@ impl WorkerStore {
             if !entries.iter().all(is_current) {
                 return self.read_block(self.layout.version().id, block, payload);
             }
-            self.check_entries(segment, entries);
+            // A read error that lasts fails the final check.
+            let _ = self.check_entries(segment, entries);
             return BlockOutcome::absent(Absence::Damaged);
         }
         if served == block.leaves {
@@ -66,7 +67,7 @@ impl BlockSource for WorkerStore {
 
     fn check_block(&self, version: VersionId, block: &BlockRequest) {
         if let Some((segment, entries)) = self.find_entries(version, block) {
-            self.check_entries(segment, &entries);
+            let _ = self.check_entries(segment, &entries);
         }
     }
 }
@@ -109,7 +110,7 @@ mod tests {
             .unwrap();
         assert_eq!(outcome, BlockOutcome::Partial { served, reason });
 
-        store.check_entries(segment, &entries);
+        store.check_entries(segment, &entries).unwrap();
         assert_eq!(store.take_lost_leaves(), []);
     }
 }

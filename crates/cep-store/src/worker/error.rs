@@ -25,6 +25,10 @@ pub enum StoreError {
         limit: usize,
         suffix: &'static str,
     },
+    #[error(
+        "cannot delete {path:?}: a file system is mounted at {mount_point:?}; unmount it first"
+    )]
+    MountPoint { path: PathBuf, mount_point: PathBuf },
     #[error("{path:?} already exists; {OVERWRITE_ADVICE}")]
     OutputExists { path: PathBuf },
     #[error(
@@ -107,6 +111,7 @@ impl StoreError {
         match self {
             Self::InvalidOutput { .. }
             | Self::OutputNameTooLong { .. }
+            | Self::MountPoint { .. }
             | Self::OutputExists { .. }
             | Self::ForeignState { .. }
             | Self::ForeignIndex { .. }

@@ -116,9 +116,7 @@ impl WorkerStore {
                         if checksum.matches(payload, segment.file, &mut buffer));
                 if !has_checksum && let Some(mut damage) = self.hash_entry(payload, segment, entry)
                 {
-                    if let Some(error) = damage.read_error.take() {
-                        self.check_read_error(error)?;
-                    }
+                    self.check_damage(segment, &mut damage)?;
                     handle_damage(segment, entry, damage)?;
                 }
                 record_progress();

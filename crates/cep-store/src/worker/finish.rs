@@ -6,7 +6,7 @@ use std::path::Path;
 use super::error::StoreError;
 use super::existing_output::Comparison;
 use super::payload::Payload;
-use super::state::{OutputLock, get_metadata, remove_path};
+use super::state::{OutputLock, get_metadata, is_request_on_disk, remove_path};
 use super::write_hints::PageScope;
 use super::{Durability, WorkerStore};
 use crate::files::{get_parent_directory, sync_directory, sync_file, write_file};
@@ -55,9 +55,9 @@ impl WorkerStore {
             }
             self.sync_files(output, &mut durability)?;
             if output.has_displaced_writer {
-                let files = Vec::from_iter(self.layout.files().iter().map(|file| file.id));
-                self.payload.evict_cached_pages(&files, &output.paths)?;
+                self.payload.evict_cached_pages(&output.paths)?;
             }
+            let links = self.read_link_fingerprint()?;
             match &self.update {
                 Some(update) => self.check_update(update)?,
                 None => self.check_replacement(output)?,
@@ -66,7 +66,7 @@ impl WorkerStore {
                 self.payload.release_pages(PageScope::All);
             }
             match self.update {
-                Some(_) => output.exchange_output()?,
+                Some(_) => output.exchange_output(|| self.check_links(links))?,
                 None => output.install_output(&output.paths.payload, None)?,
             }
             self.complete_output(output)?;
@@ -174,6 +174,11 @@ impl OutputLock {
             File::open(path)
                 .and_then(|file| sync_file(&file))
                 .context("fsync", path)?;
+            // This descriptor is newer than the write, and so may have missed its failure.
+            if !is_request_on_disk(&self.paths)? {
+                let path = self.paths.directory.clone();
+                return Err(StoreError::SyncFailed { path });
+            }
             self.sync_directories()?;
             durability.is_request_synced = true;
         }
@@ -215,6 +220,7 @@ impl OutputLock {
         let replaced_path = self.paths.directory.join("replaced");
         self.check_token()?;
         self.check_output_type(&self.get_open_request().form)?;
+        self.paths.check_output_deletable()?;
         let existing = get_metadata(output)?;
         let changes_index = index.is_some() || self.has_output_index()?;
         // A cancellation between the renames would leave no output.

@@ -9,7 +9,7 @@ use cep_layout::Hash;
 use super::error::StoreError;
 use super::state::{StatePaths, StoredRequest, get_metadata, remove_path};
 use crate::files::write_file;
-use crate::io_error::IoContext;
+use crate::io_error::{IoContext, is_transient_error};
 use crate::ownership::is_empty_file;
 
 const DIGEST_PREFIX: &str = "digest-";
@@ -31,7 +31,8 @@ impl StatePaths {
     pub fn check_read_error(&self, cause: io::Error) -> Result<(), StoreError> {
         let (path, marker_path) = (self.directory.clone(), self.get_damage_marker_path());
         match get_metadata(&marker_path)? {
-            Some(_) => Ok(()),
+            Some(_) if !is_transient_error(&cause) => Ok(()),
+            Some(_) => Ok(Err(cause).context("read", &path)?),
             None => Err(StoreError::StateUnreadable {
                 path,
                 marker_path,

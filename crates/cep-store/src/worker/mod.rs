@@ -11,7 +11,8 @@
 //! | `payload` | The future output, a file or a directory |
 //! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
 //! | `request.previous`, `journal.previous` | Those of an output that is being overwritten |
-//! | `update`, `exchange-INODE` | Those of an unfinished [`update`] |
+//! | `request.converted`, `journal.converted` | Those of an unfinished [`conversion`] |
+//! | `update`, `exchange-INODE`, `exchanged` | Those of an unfinished [`update`] |
 //! | `digest-HASH` | Empty; names the version even if `request` is damaged |
 //! | `output-INODE-TIME-HASH` | Empty; names the request that has installed the output |
 //! | `damaged` | Empty; a writeback has failed, so unreadable bytes are fetched again |
@@ -30,6 +31,8 @@ mod block_store;
 mod blocks;
 mod cancellation;
 mod claim;
+mod conversion;
+mod deletion;
 mod edges;
 mod error;
 mod existing_output;
@@ -110,7 +113,6 @@ pub(super) struct Update {
     /// The first of those in which a check has found a wrong byte.
     modified_file: OnceLock<FileId>,
     queue: Mutex<ReuseQueue>,
-    are_probes_abandoned: AtomicBool,
 }
 
 /// What has been fsynced. Its mutex serializes `sync` and `finish`.

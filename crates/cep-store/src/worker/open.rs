@@ -103,6 +103,9 @@ impl WorkerStore {
             return Err(StoreError::OtherRequest { path });
         }
         lock.check_output_type(&request.form)?;
+        if has_other_request {
+            paths.check_output_deletable()?;
+        }
         paths.cancellation.check_active()?;
         paths.restore_journal()?;
         // An unreadable output or journal of another request must not prevent its replacement.
@@ -127,6 +130,7 @@ impl WorkerStore {
             paths.discard_request()?;
             lock.stored_request = None;
         }
+        lock.renumber_segments(&request)?;
         let stored = lock.stored_request.as_ref();
         let registered = stored.filter(|stored| stored.is_same_registration(&request));
         request.id = registered.map_or(request.id, |stored| stored.id);
@@ -159,6 +163,7 @@ impl WorkerStore {
             Some(Inspection::Replaceable(output)) => output,
             None => None,
         };
+        paths.check_output_deletable()?;
         if !has_payload && has_output {
             evict_state_file(&paths, &paths.journal)?;
         }
@@ -314,10 +319,9 @@ impl WorkerStore {
         let journal_file = open_for_update(&paths.journal)?;
         let mut store = Self::replay(paths, request, payload, &journal_file)?;
         let unverified = store.unverified.get_mut();
-        let files = unverified.list_files(&request.layout);
-        unverified.output = output.filter(|_| !files.is_empty());
+        unverified.output = output.filter(|_| !unverified.spans.is_empty());
         if has_payload {
-            store.payload.evict_cached_pages(&files, paths)?;
+            store.payload.evict_cached_pages(paths)?;
         }
         Ok(store)
     }

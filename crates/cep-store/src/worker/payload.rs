@@ -129,17 +129,13 @@ impl Payload {
         }
     }
 
-    /// Makes later reads of `files`, which an earlier run has written, return what the disk has.
+    /// Makes later reads of the files that an earlier run has written return what the disk has.
     /// Marks the state at `paths` as damaged if their writeback has failed.
-    pub fn evict_cached_pages(
-        &self,
-        files: &[FileId],
-        paths: &StatePaths,
-    ) -> Result<(), StoreError> {
+    pub fn evict_cached_pages(&self, paths: &StatePaths) -> Result<(), StoreError> {
         match self {
             Self::Memory(_) | Self::Window(_) | Self::Partial(_) => Ok(()),
             Self::Packed(packed) => packed.evict_cached_pages(|| paths.mark_damaged()),
-            Self::Tree(tree) => tree.evict_cached_pages(files, || paths.mark_damaged()),
+            Self::Tree(tree) => tree.evict_cached_pages(paths),
         }
     }
 

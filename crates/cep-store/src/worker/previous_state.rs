@@ -73,6 +73,9 @@ impl StatePaths {
     /// Returns the journal of the stored request. It is `journal.previous` if a run was killed
     /// between the renames of both files.
     pub fn find_journal(&self) -> Result<PathBuf, StoreError> {
+        if let Some(path) = self.find_converted_journal()? {
+            return Ok(path);
+        }
         let previous_path = self.get_previous_paths().journal;
         let is_renamed = get_metadata(&previous_path)?.is_some()
             && get_metadata(&self.journal)?.is_none()
@@ -94,12 +97,18 @@ impl StatePaths {
 
     pub fn remove_previous_state(&self) -> Result<(), StoreError> {
         let previous = self.get_previous_paths();
+        let has_previous_state = self.has_previous_state()?;
         remove_path(&previous.request)?;
-        remove_path(&previous.journal)
+        remove_path(&previous.journal)?;
+        // If it returned after a power loss, an edited output would be taken for the earlier one.
+        match has_previous_state {
+            true => self.sync_directory(),
+            false => Ok(()),
+        }
     }
 }
 
-fn rename_if_present(source: &Path, target: &Path) -> Result<(), StoreError> {
+pub(super) fn rename_if_present(source: &Path, target: &Path) -> Result<(), StoreError> {
     ignore_not_found(fs::rename(source, target)).context("rename", source)?;
     Ok(())
 }

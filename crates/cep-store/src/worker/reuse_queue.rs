@@ -1,6 +1,6 @@
 //! The queue of an update: the spans that it still has to compare with the earlier output.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use cep_layout::{FileRecord, Hash, RangeSet, SegmentId};
 use cep_proof::Node;
@@ -10,6 +10,7 @@ pub(super) struct Comparison {
     pub file: FileRecord,
     /// The nodes that the last round has probed. `None` before the first round.
     pub(super) regions: Option<Vec<Node>>,
+    pub(super) round: Option<Round>,
     pub(super) probes: RangeSet,
     /// The spans whose subtrees are equal, and that have yet to be copied.
     pub(super) equal_spans: RangeSet,
@@ -17,6 +18,17 @@ pub(super) struct Comparison {
     pub(super) verified_hashes: HashMap<Node, Hash>,
     /// The hashes of the earlier bytes in the shape of the new tree, from `BLOCK_LEVEL` up.
     pub(super) earlier_hashes: HashMap<Node, Hash>,
+}
+
+/// A round of a comparison, which can take many steps.
+#[derive(Default)]
+pub(super) struct Round {
+    /// The subtrees that have yet to be compared, each with its region.
+    pub(super) subtrees: Vec<(Node, Node)>,
+    pub(super) equal_subtrees: Vec<Node>,
+    pub(super) different_subtrees: Vec<(Node, Node)>,
+    /// The regions whose different subtrees are those of the next round.
+    pub(super) similar_regions: HashSet<Node>,
 }
 
 pub(super) enum Source {

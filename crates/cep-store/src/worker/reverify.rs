@@ -15,6 +15,7 @@ use super::payload::Payload;
 use super::record::{Record, SegmentExtents};
 use super::view::View;
 use crate::holder::progress::record_progress;
+use crate::io_error::IoContext;
 
 /// The result of one step of [`WorkerStore::verify_next`].
 ///
@@ -27,6 +28,8 @@ pub struct Reverified {
     pub intact: RangeSet,
     /// Leaves that have to be fetched again.
     pub damaged: RangeSet,
+    /// The leaves of the segment that stay unverified until some damaged ones have arrived.
+    pub compared: RangeSet,
     /// The number of requested bytes in `intact`.
     pub requested_bytes: u64,
 }
@@ -136,6 +139,7 @@ impl WorkerStore {
             let step = Reverified {
                 segment: id,
                 damaged: reported.subtract(&intact),
+                compared: RangeSet::new(),
                 requested_bytes: spans.count_bytes(&intact),
                 intact,
             };
@@ -149,6 +153,7 @@ impl WorkerStore {
                 segment,
                 intact: RangeSet::new(),
                 damaged,
+                compared: RangeSet::new(),
                 requested_bytes: 0,
             };
             (step, None)
@@ -186,12 +191,41 @@ impl WorkerStore {
         self.index.lock().take_lost_spans()
     }
 
-    /// Hashes the blocks of `entries` again, and retires their damaged groups.
-    pub(super) fn check_entries(&self, segment: &SegmentRecord, entries: &[Entry]) {
+    /// Hashes the blocks of `entries` again, and retires their damaged groups. Stops at a read error
+    /// that proves no damage.
+    pub(super) fn check_entries(
+        &self,
+        segment: &SegmentRecord,
+        entries: &[Entry],
+    ) -> Result<(), StoreError> {
+        let is_in_memory = matches!(self.payload, Payload::Memory(_) | Payload::Window(_));
+        // The earlier output of an update cannot be repaired, and its last check reads it again.
+        if !is_in_memory && !self.is_on_disk() {
+            return Ok(());
+        }
         for entry in entries {
-            if let Some(damage) = self.hash_entry(&self.payload, segment, entry) {
+            if let Some(mut damage) = self.hash_entry(&self.payload, segment, entry) {
+                if !is_in_memory {
+                    self.check_damage(segment, &mut damage)?;
+                }
                 self.retire_entry(segment, entry, damage);
             }
+        }
+        Ok(())
+    }
+
+    /// Fails if `damage` is only a read error, after which the bytes may still be intact.
+    pub(super) fn check_damage(
+        &self,
+        segment: &SegmentRecord,
+        damage: &mut EntryDamage,
+    ) -> Result<(), StoreError> {
+        match damage.read_error.take() {
+            None => Ok(()),
+            Some(error) if self.is_linked(segment.file) => {
+                Ok(Err(error).context("read", &self.get_output()?.paths.output)?)
+            }
+            Some(error) => self.check_read_error(error),
         }
     }
 
@@ -252,6 +286,11 @@ impl WorkerStore {
     }
 }
 
+/// Returns false if `error` shows that the payload lacks the bytes.
+pub(super) fn is_read_error(error: &io::Error) -> bool {
+    !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+}
+
 fn hash_block(
     layout: &RequestLayout,
     payload: &Payload,
@@ -263,9 +302,8 @@ fn hash_block(
     let mut data = Vec::new();
     let mut view = View::of_record(layout, payload, segment, record.clone());
     if let Err(error) = view.read_bytes(&offsets, &mut data) {
-        let is_absent = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof);
         return HashedBlock {
-            damage: (!is_absent).then_some(Damage::Unreadable(error)),
+            damage: is_read_error(&error).then_some(Damage::Unreadable(error)),
             ..HashedBlock::default()
         };
     }

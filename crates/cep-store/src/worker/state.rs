@@ -12,12 +12,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::cancellation::{Cancellation, Registration};
+use super::deletion::check_deletable;
+pub(super) use super::deletion::remove_path;
 use super::error::StoreError;
 use crate::checksummed_record::{append_record, parse_record};
 use crate::file_lock::{LockMode, try_lock_file, unlock_file};
 use crate::files::{
     append_suffix, create_directories, evict_cached_pages, get_parent_directory, ignore_not_found,
-    write_atomically, write_file,
+    sync_directory, write_atomically, write_file,
 };
 use crate::fork_guard::UninheritedFile;
 use crate::io_error::IoContext;
@@ -73,6 +75,13 @@ impl StoredRequest {
     pub(super) fn is_same_registration(&self, other: &Self) -> bool {
         self.owner == other.owner
             && self.layout.version().get_catalog_id() == other.layout.version().get_catalog_id()
+    }
+
+    /// Returns whether it selects every byte of its version.
+    pub fn is_whole_version(&self) -> bool {
+        let (layout, version) = (&self.layout, self.layout.version());
+        layout.files().len() == version.file_count as usize
+            && layout.requested_bytes() == version.byte_count
     }
 
     /// Returns `None` if the file is missing or damaged.
@@ -135,6 +144,14 @@ impl StatePaths {
             directory,
             cancellation: Cancellation::default(),
         })
+    }
+
+    pub fn check_output_deletable(&self) -> Result<(), StoreError> {
+        check_deletable(&self.output, &self.directory)
+    }
+
+    pub fn sync_directory(&self) -> Result<(), StoreError> {
+        Ok(sync_directory(&self.directory).context("fsync", &self.directory)?)
     }
 
     fn get_lock_path(&self) -> PathBuf {
@@ -204,6 +221,8 @@ pub struct OutputLock {
     pub(super) has_index: bool,
     /// Whether the request may update an earlier output of its dataset.
     pub(super) is_update: bool,
+    /// Whether the user has asked for the whole version in the stored request.
+    pub(super) has_whole_version: bool,
     pub(super) uses_write_monitor: bool,
     pub(super) is_uncached: bool,
     pub(super) stored_request: Option<StoredRequest>,
@@ -258,6 +277,7 @@ impl OutputLock {
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
             has_index: false,
             is_update: false,
+            has_whole_version: false,
             uses_write_monitor: false,
             is_uncached: false,
             stored_request: None,
@@ -265,6 +285,7 @@ impl OutputLock {
             has_displaced_writer: false,
         };
         lock.paths.claim_directory(has_state)?;
+        lock.paths.complete_conversion()?;
         lock.stored_request = lock.load_request()?;
         Ok(lock)
     }
@@ -287,6 +308,12 @@ impl OutputLock {
     /// Sets whether the request replaces an unmodified output of its dataset, and reuses its bytes.
     pub fn with_update(mut self, is_update: bool) -> Self {
         self.is_update = is_update;
+        self
+    }
+
+    /// Sets whether the stored request was spelled as the whole version, which no update reduces to a part.
+    pub fn with_whole_version(mut self, has_whole_version: bool) -> Self {
+        self.has_whole_version = has_whole_version;
         self
     }
 
@@ -386,21 +413,11 @@ pub(super) fn get_metadata(path: &Path) -> Result<Option<Metadata>, StoreError> 
     Ok(ignore_not_found(fs::symlink_metadata(path)).context("stat", path)?)
 }
 
-/// Removes the file or directory tree at `path` if it exists.
-pub(super) fn remove_path(path: &Path) -> Result<(), StoreError> {
-    match get_metadata(path)? {
-        None => Ok(()),
-        Some(metadata) if metadata.is_dir() => {
-            Ok(fs::remove_dir_all(path).context("remove", path)?)
-        }
-        Some(_) => Ok(fs::remove_file(path).context("remove", path)?),
-    }
-}
-
 /// Returns whether the request file is intact on the disk, and not only in the page cache.
 pub(super) fn is_request_on_disk(paths: &StatePaths) -> Result<bool, StoreError> {
     evict_state_file(paths, &paths.request)?;
-    Ok(StoredRequest::load(&paths.request)?.is_some())
+    let bytes = ignore_not_found(fs::read(&paths.request)).context("read", &paths.request)?;
+    Ok(bytes.as_deref().and_then(parse_record).is_some())
 }
 
 /// Makes later reads of the file at `path`, if it exists, return what the disk has.

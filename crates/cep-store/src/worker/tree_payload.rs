@@ -7,9 +7,10 @@ mod fingerprint;
 mod links;
 mod monitoring;
 mod removal;
+mod syncing;
 
 use std::cmp::Ordering;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
@@ -24,18 +25,14 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
+use self::syncing::SyncState;
 use super::error::StoreError;
 use super::state::{is_file_at, remove_path};
-use super::write_hints::{PageScope, write_and_start_writeback};
+use super::write_hints::write_and_start_writeback;
 use super::write_monitor::WriteMonitor;
-use crate::files::{
-    close_file, evict_cached_pages, evict_clean_pages, ignore_not_found, sync_filesystem,
-};
+use crate::files::close_file;
 use crate::holder::progress::{record_progress, run_steps_in_parallel};
 use crate::io_error::IoContext;
-
-/// With more unsynced files than this, one `syncfs` replaces the fsync of each where it can.
-const MAX_FSYNC_FILE_COUNT: usize = 64;
 
 pub(super) struct TreeMonitor {
     monitor: WriteMonitor,
@@ -52,9 +49,7 @@ pub(super) struct TreePayload {
     layout: Arc<RequestLayout>,
     /// The bytes of each name before its path relative to the root.
     prefix_length: usize,
-    unsynced_files: Mutex<BTreeSet<FileId>>,
-    /// Those of the last `sync`.
-    synced_files: Mutex<BTreeSet<FileId>>,
+    sync_state: SyncState,
     /// The first failed `close`, which may concern any earlier write to its file. The lock is shared
     /// during each `close`, so that `sync` can wait for one that has taken the error from its fsync.
     close_failure: RwLock<OnceLock<(PathBuf, Errno)>>,
@@ -83,8 +78,7 @@ impl TreePayload {
             path,
             layout,
             prefix_length,
-            unsynced_files: Mutex::default(),
-            synced_files: Mutex::default(),
+            sync_state: SyncState::default(),
             close_failure: RwLock::default(),
             monitor: None,
         }
@@ -124,13 +118,11 @@ impl TreePayload {
         update: impl FnOnce(&File) -> io::Result<()>,
     ) -> Result<(), StoreError> {
         let name = self.find_relative_path(file);
-        let result = self.create_file(name);
-        let result = result.and_then(|file| update(&file).and(self.close_file(name, file)));
-        if let Err(error) = result {
-            return Ok(Err(error).context("write", &self.path.join(name))?);
+        let (target, _guard) = self.start_write(file)?;
+        match update(&target).and(self.close_file(name, target)) {
+            Ok(()) => Ok(()),
+            result => Ok(result.context("write", &self.path.join(name))?),
         }
-        self.mark_unsynced(file);
-        Ok(())
     }
 
     pub fn read(&self, file: FileId, packed_offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -224,69 +216,6 @@ impl TreePayload {
             }
         }
         Ok(())
-    }
-
-    pub fn mark_unsynced(&self, file: FileId) {
-        self.unsynced_files.lock().insert(file);
-    }
-
-    /// Makes the written files and their directory entries durable. Fails if any `close` has.
-    pub fn sync(&self) -> Result<(), StoreError> {
-        let files = std::mem::take(&mut *self.unsynced_files.lock());
-        self.sync_files(&files)?;
-        *self.synced_files.lock() = files;
-        match self.close_failure.write().get() {
-            Some((path, errno)) => Ok(Err(*errno).context("write", path)?),
-            None => Ok(()),
-        }
-    }
-
-    fn sync_files(&self, files: &BTreeSet<FileId>) -> Result<(), StoreError> {
-        if files.len() > MAX_FSYNC_FILE_COUNT
-            && sync_filesystem(&self.root).context("fsync", &self.path)?
-        {
-            return Ok(());
-        }
-        let names = files.iter().map(|&file| self.find_relative_path(file));
-        let directories: BTreeSet<_> = names.clone().flat_map(list_directories).collect();
-        run_steps_in_parallel(&Vec::from_iter(names.chain(directories)), |name| {
-            let result = self.use_file(name, File::sync_all);
-            result.context("fsync", &self.path.join(name))
-        })?;
-        Ok(self.root.sync_all().context("fsync", &self.path)?)
-    }
-
-    /// Makes later reads of `files` return what the disk has. They need not exist.
-    pub fn evict_cached_pages(
-        &self,
-        files: &[FileId],
-        report_failure: impl Fn() + Sync,
-    ) -> Result<(), StoreError> {
-        // If `syncfs` fails, the fsync of each file tells whether that file is affected.
-        let is_synced =
-            files.len() > MAX_FSYNC_FILE_COUNT && sync_filesystem(&self.root).unwrap_or(false);
-        let evict = |file: &File| {
-            if is_synced {
-                evict_clean_pages(file)
-            } else {
-                evict_cached_pages(file, &report_failure)
-            }
-        };
-        run_steps_in_parallel(files, |&file| {
-            let name = self.find_relative_path(file);
-            ignore_not_found(self.use_file(name, evict)).context("fsync", &self.path.join(name))?;
-            Ok(())
-        })
-    }
-
-    pub fn release_pages(&self, scope: PageScope) {
-        let mut files = std::mem::take(&mut *self.synced_files.lock());
-        if let PageScope::All = scope {
-            files.extend(self.layout.files().iter().map(|file| file.id));
-        }
-        for file in files {
-            let _ = self.use_file(self.find_relative_path(file), evict_clean_pages);
-        }
     }
 
     /// Returns an empty tree of the same files in the directory `path`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cep_layout::{FileId, RangeSet, RequestLayout, SegmentId};
+use cep_layout::{RangeSet, RequestLayout, SegmentId};
 
 use super::journal::Location;
 use super::leaf_spans::Spans;
@@ -35,14 +35,6 @@ impl Unverified {
     pub fn count_bytes(&self, layout: &RequestLayout) -> u64 {
         let count = |(&segment, spans)| Spans { layout, segment }.count_bytes(spans);
         self.spans.iter().map(count).sum()
-    }
-
-    /// Returns the files that have records.
-    pub fn list_files(&self, layout: &RequestLayout) -> Vec<FileId> {
-        let segments = self.spans.keys().filter_map(|&id| layout.get_segment(id));
-        let mut files = Vec::from_iter(segments.map(|segment| segment.file));
-        files.dedup();
-        files
     }
 
     /// Adds a replayed record, unless it cannot belong to `layout`.

@@ -17,6 +17,7 @@ use super::error::{StoreError, WriteError};
 use super::journal::Location;
 use super::leaf_spans::Spans;
 use super::record::Record;
+use super::reverify::is_read_error;
 use super::view::View;
 use super::write_checksum::WriteChecksum;
 use crate::{ReceivedBlock, WrittenBlocks};
@@ -58,7 +59,8 @@ struct PendingBlock {
 impl WorkerStore {
     /// Returns the anchors for a request of `leaves`. Does no I/O.
     pub fn select_anchors(&self, segment: SegmentId, leaves: &RangeSet) -> Anchors {
-        if leaves.count() > MAX_ANCHORED_LEAF_COUNT {
+        // On a disk that returns wrong bytes, each anchored block would retire its neighbors.
+        if leaves.count() > MAX_ANCHORED_LEAF_COUNT || self.index.lock().has_had_damage() {
             return Anchors::root();
         }
         let mut neighbors = self.get_neighbors(segment, leaves);
@@ -317,23 +319,30 @@ impl WorkerStore {
         block: &Block,
         served: &RangeSet,
         payload: &'p [u8],
-    ) -> Result<VerifiedBlock<'p>, ProofError> {
+    ) -> Result<VerifiedBlock<'p>, WriteError> {
         let omitted_nodes = block.omitted_siblings();
         if omitted_nodes.is_empty() {
-            return block.verify(&segment.root, payload, |_| None);
+            return Ok(block.verify(&segment.root, payload, |_| None)?);
         }
         let neighbors = self.get_neighbors(segment.id, served);
         let entries = self.index.lock().find_entries(segment.id, &neighbors);
         let mut view = View::load(self, segment, &entries);
         let tree = Tree::new(&segment.extent);
-        let hashes = compute_hashes(&tree, omitted_nodes, &mut view).unwrap_or_default();
-        let mut hashes = hashes.into_iter();
+        let mut hashes = match compute_hashes(&tree, omitted_nodes, &mut view) {
+            Ok(hashes) => hashes.into_iter(),
+            // A local error must not count against the source, even if a second read succeeds.
+            Err(error) if self.is_on_disk() && is_read_error(&error) => {
+                self.check_read_error(error)?;
+                Vec::new().into_iter()
+            }
+            Err(_) => Vec::new().into_iter(),
+        };
         let result = block.verify(&segment.root, payload, |_| hashes.next());
         if result.is_err() {
             // Damage to the local neighbors would make every retry fail too.
-            self.check_entries(segment, &entries);
+            self.check_entries(segment, &entries)?;
         }
-        result
+        Ok(result?)
     }
 
     /// Writes `data`, the requested bytes among the file offsets `offsets`, with one call per

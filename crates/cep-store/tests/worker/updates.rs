@@ -417,3 +417,113 @@ fn random_updates_and_interruptions_leave_one_whole_version() {
         }
     }
 }
+
+#[test]
+fn interrupted_download_keeps_what_the_next_version_inherits() {
+    let first = generate_files(&[("linked", 1, 100_000), ("other", 2, 10)]);
+    let mut second = first.clone();
+    second.extend(generate_files(&[
+        ("inherited", 3, 300_000),
+        ("rewritten", 4, 5000),
+    ]));
+    let mut third = second.clone();
+    third.extend(generate_files(&[
+        ("added", 5, 700),
+        ("linked", 6, 1000),
+        ("rewritten", 7, 4000),
+    ]));
+    for has_output in [false, true] {
+        let output = create_tree_output();
+        if has_output {
+            run_update(&output, &create_version(&first)).unwrap();
+        }
+        let version = create_version(&second);
+        run_rounds(&open_update(&output, &version, None).unwrap(), &version, 20);
+
+        let version = create_version(&third);
+        let store = open_update(&output, &version, None).unwrap();
+        assert_eq!(run_rounds(&store, &version, 20), 700 + 1000 + 4000);
+        if has_output {
+            assert_output(&output, &first);
+        }
+        store.finish().unwrap();
+        assert_output(&output, &third);
+    }
+}
+
+#[test]
+fn interrupted_download_of_one_file_becomes_part_of_a_tree() {
+    let mut output = Output::new(OutputForm::Packed);
+    let mut files = generate_files(&[("d/spinup", 1, 300_000)]);
+    let version = create_version(&files);
+    run_rounds(&open_update(&output, &version, None).unwrap(), &version, 1);
+
+    files.insert("a".into(), vec![1; 10]);
+    output.form = create_tree_output().form;
+
+    assert_eq!(run_update(&output, &create_version(&files)).unwrap(), 10);
+    assert_output(&output, &files);
+}
+
+#[test]
+fn conversion_of_the_state_survives_a_crash_at_each_rename() {
+    let earlier = generate_files(&[("b", 1, 100_000), ("c", 2, 100_000)]);
+    let mut later = earlier.clone();
+    later.insert("a".into(), vec![1; 10]);
+    let [earlier_version, version] = [&earlier, &later].map(create_version);
+    for names in [&["journal"][..], &["journal", "request"]] {
+        let output = create_tree_output();
+        let store = open_update(&output, &earlier_version, None).unwrap();
+        run_rounds(&store, &earlier_version, 1);
+        drop(store);
+        let paths = Vec::from_iter(names.iter().map(|name| output.get_state_path(name)));
+        let contents = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+        drop(open_update(&output, &version, None).unwrap());
+        for (path, content) in paths.iter().zip(contents) {
+            fs::rename(path, path.with_extension("converted")).unwrap();
+            fs::write(path, content).unwrap();
+        }
+
+        assert_eq!(run_update(&output, &version).unwrap(), 10);
+        assert_output(&output, &later);
+    }
+}
+
+#[test]
+fn edit_after_a_crash_in_the_exchange_is_one_of_the_new_output() {
+    let [first, second, third] =
+        [1, 2, 3].map(|seed| generate_files(&[("a", seed, 1000), ("b", seed + 3, 1000)]));
+    for has_exchange in [false, true] {
+        let output = create_tree_output();
+        run_update(&output, &create_version(&first)).unwrap();
+        crash_after_replacement(&output, &create_version(&second), has_exchange, || {});
+        edit_file(&output.path.join("a"), |content| content[0] ^= 1);
+
+        let result = run_update(&output, &create_version(&third));
+        assert!(matches!(result, Err(StoreError::OutputModified { .. })));
+        fs::remove_file(output.path.join("a")).unwrap();
+        run_update(&output, &create_version(&third)).unwrap();
+        assert_output(&output, &third);
+    }
+}
+
+#[test]
+fn comparison_takes_the_earlier_hashes_from_the_journal() {
+    let output = create_tree_output();
+    let mut files = generate_files(&[("a", 1, 8 << 20)]);
+    run_update(&output, &create_version(&files)).unwrap();
+    files.get_mut("a").unwrap().extend([1; 1000]);
+    let version = create_version(&files);
+    let store = open_update(&output, &version, None).unwrap();
+    run_rounds(&store, &version, 1);
+
+    let [path, moved_path] = [&output.path, output.directory.path()].map(|it| it.join("a"));
+    let content = fs::read(&path).unwrap();
+    let mut zeroed = content.clone();
+    zeroed[1 << 20..7 << 20].fill(0);
+    fs::rename(&path, &moved_path).unwrap();
+    fs::write(&path, zeroed).unwrap();
+    let step = store.verify_next().unwrap().unwrap();
+
+    assert!(step.damaged.is_empty() && step.compared.is_empty());
+}

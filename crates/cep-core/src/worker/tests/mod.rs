@@ -156,6 +156,23 @@ fn child_waits_only_for_an_assignment_of_lower_rank() {
 }
 
 #[test]
+fn leader_learns_of_cells_that_lack_only_unverified_leaves() {
+    let mut scenario = Scenario::new();
+    let compared = scenario.layout.get_selected_leaves(0, 0..FILE_BYTES);
+    scenario.worker.add_unverified(0, &compared);
+    (scenario.worker).handle_lost(0, &compared.clip(100..300));
+    scenario.run(Duration::from_millis(100), &serve_all);
+    let is_snapshot = |action: &Action| matches!(action, Action::Report(WorkerReport::Snapshot(_)));
+    let snapshot_count = scenario.count_actions(is_snapshot);
+
+    scenario.assign(1, ALL_CELLS, &[2]);
+    scenario.run(Duration::from_secs(1), &serve_all);
+
+    assert_eq!(scenario.served[0], compared.clip(100..300));
+    assert_eq!(scenario.count_actions(is_snapshot), snapshot_count + 1);
+}
+
+#[test]
 fn resumed_leaves_are_pulled_again_only_if_corrupt() {
     let mut scenario = Scenario::new();
     let resumed = scenario.layout.get_selected_leaves(0, 0..FILE_BYTES);

@@ -31,11 +31,23 @@ impl TreePayload {
         if !is_file_at(&self.root, &self.path)? {
             return Ok(None);
         }
-        let total = Mutex::new(self.read_directory_fingerprint()?);
+        let directories = self.read_directory_fingerprint()?;
+        Ok(combine(
+            directories,
+            self.combine_file_fingerprints(|_| true)?,
+        ))
+    }
+
+    /// Returns the fingerprint of the files that `is_selected` accepts, or `None` if one has a defect.
+    pub fn combine_file_fingerprints(
+        &self,
+        is_selected: impl Fn(&FileRecord) -> bool + Sync,
+    ) -> Result<Option<Fingerprint>, StoreError> {
+        let total = Mutex::new(Some(Fingerprint::default()));
         let steps = Vec::from_iter(self.layout.files().chunks(STEP_FILE_COUNT));
         run_steps_in_parallel(&steps, |&files| {
             let mut fingerprint = Some(Fingerprint::default());
-            for file in files {
+            for file in files.iter().filter(|file| is_selected(file)) {
                 fingerprint = combine(fingerprint, self.read_file_fingerprint(file)?);
                 record_progress();
             }

@@ -5,7 +5,8 @@ use std::fs;
 
 use cep_layout::{FileId, FileRecord};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, unlinkat};
+use rustix::fs::{AtFlags, FileType, unlinkat};
+use rustix::io::Errno;
 
 use super::TreePayload;
 use crate::holder::progress::{record_progress, run_steps_in_parallel};
@@ -13,6 +14,23 @@ use crate::io_error::IoContext;
 use crate::worker::error::StoreError;
 
 impl TreePayload {
+    /// Removes the requested files that are not among `files`. Returns those of `files` that exist.
+    pub fn retain_files(&self, files: &HashSet<FileId>) -> Result<HashSet<FileId>, StoreError> {
+        let retained_files = Mutex::new(HashSet::new());
+        run_steps_in_parallel(self.layout.files(), |file| {
+            let name = self.get_relative_path(file);
+            match self.read_status(name) {
+                Err(Errno::NOENT | Errno::NOTDIR) => {}
+                Err(error) => Err(error).context("stat", &self.path.join(name))?,
+                Ok(status) if !FileType::from_raw_mode(status.st_mode).is_file() => {}
+                Ok(_) if files.contains(&file.id) => drop(retained_files.lock().insert(file.id)),
+                Ok(_) => self.remove_file(file)?,
+            }
+            Ok::<_, StoreError>(())
+        })?;
+        Ok(retained_files.into_inner())
+    }
+
     /// Removes each requested file that `successor` shares or that `find_modified` does not return,
     /// and then the requested directories that are empty, including the root.
     pub fn remove_unmodified_files(

@@ -8,6 +8,8 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use cep_layout::{Hash, RangeSet, SegmentRecord};
 use cep_proof::{Anchors, Block, Node, Tree, TreeSource, compute_hashes};
@@ -15,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::holder::progress::run_steps_in_parallel;
 use crate::worker::error::StoreError;
-use crate::worker::reuse_queue::Comparison;
+use crate::worker::reuse_queue::{Comparison, Round};
 use crate::worker::view::View;
 use crate::worker::{EarlierOutput, WorkerStore};
 
@@ -25,6 +27,25 @@ const MAX_UNPROBED_LEVEL: u8 = 4;
 /// The level of the nodes that are copied as one block: 1 MiB.
 pub(super) const BLOCK_LEVEL: u8 = 12;
 
+/// The limits of one step. Syncs, progress and an interruption wait for its end.
+const STEP_BLOCK_COUNT: usize = 128;
+const STEP_DURATION: Duration = Duration::from_millis(100);
+
+/// Calls `operation` for as many of the first `blocks` as fit into one step, and for at least one.
+pub(super) fn run_step<T: Sync>(
+    blocks: impl Iterator<Item = T>,
+    operation: impl Fn(&T) -> Result<(), StoreError> + Sync,
+) -> Result<(), StoreError> {
+    let (deadline, has_started) = (Instant::now() + STEP_DURATION, AtomicBool::new(false));
+    run_steps_in_parallel(
+        &Vec::from_iter(blocks.take(STEP_BLOCK_COUNT)),
+        |block| match has_started.swap(true, Ordering::Relaxed) && Instant::now() >= deadline {
+            true => Ok(()),
+            false => operation(block),
+        },
+    )
+}
+
 impl Comparison {
     /// Returns `None` unless the earlier output has all of the file `name`.
     pub fn new(earlier: &EarlierOutput, name: &str) -> Option<Self> {
@@ -33,6 +54,7 @@ impl Comparison {
         (pack(file.length) - pack(0) == file.length).then(|| Self {
             file: file.clone(),
             regions: None,
+            round: None,
             probes: RangeSet::new(),
             equal_spans: RangeSet::new(),
             verified_hashes: HashMap::new(),
@@ -44,7 +66,7 @@ impl Comparison {
         self.equal_spans.is_empty() && !self.probes.subtract(held_spans).is_empty()
     }
 
-    /// Copies some equal subtrees, or else runs a round. Returns those of the `pending` spans that
+    /// Copies some equal subtrees, or else continues a round. Returns those of the `pending` spans that
     /// `store` now holds, and those that it has to fetch.
     pub fn run_step(
         &mut self,
@@ -73,21 +95,21 @@ impl Comparison {
         Ok((intact, damaged))
     }
 
-    /// Compares the subtrees beside the held leaves of each region. Returns the spans to fetch: the
-    /// next probes, and all that is neither equal nor in a next region.
-    fn run_round(
+    /// Starts to compare the subtrees beside the held leaves of each region.
+    fn start_round(
         &mut self,
         store: &WorkerStore,
-        earlier: &WorkerStore,
         segment: &SegmentRecord,
         pending: &RangeSet,
-    ) -> Result<RangeSet, StoreError> {
+    ) -> Round {
         let (tree, spans) = (Tree::new(&segment.extent), store.get_spans(segment.id));
         let held_spans = store.index.lock().get_held_spans(segment.id).clone();
-        let select_pending = |node: Node| spans.expand(pending, node.get_leaves());
-        let is_first_round = self.regions.is_none();
-        let (mut next_regions, mut deferred, mut equal) = (Vec::new(), Vec::new(), Vec::new());
-        for region in self.regions.take().unwrap_or_else(|| vec![tree.get_root()]) {
+        let mut round = Round::default();
+        let regions = self.regions.take().unwrap_or_else(|| {
+            round.similar_regions.insert(tree.get_root());
+            vec![tree.get_root()]
+        });
+        for region in regions {
             let held = spans.expand(&held_spans, region.get_leaves());
             let mut subtrees = match held.is_empty() {
                 true => vec![region],
@@ -96,23 +118,50 @@ impl Comparison {
             subtrees.retain(|node| {
                 node.level <= region.level
                     && region.get_leaves().contains(&node.get_leaves().start)
-                    && !select_pending(*node).is_empty()
+                    && !spans.expand(pending, node.get_leaves()).is_empty()
             });
-            let (equal_count, mut different) = (equal.len(), Vec::new());
-            for node in subtrees {
-                match self.compare_subtree(store, earlier, segment, node)? {
-                    true => equal.push(spans.widen(&select_pending(node))),
-                    false => different.push(node),
+            (round.subtrees).extend(subtrees.into_iter().map(|node| (node, region)));
+        }
+        round
+    }
+
+    /// Runs one step of a round. The last returns the spans to fetch: the next probes, and all that is
+    /// neither equal nor in a next region.
+    fn run_round(
+        &mut self,
+        store: &WorkerStore,
+        earlier: &WorkerStore,
+        segment: &SegmentRecord,
+        pending: &RangeSet,
+    ) -> Result<RangeSet, StoreError> {
+        let round = self.round.take();
+        let mut round = round.unwrap_or_else(|| self.start_round(store, segment, pending));
+        let deadline = Instant::now() + STEP_DURATION;
+        while let Some(&(node, region)) = round.subtrees.last() {
+            match self.compare_subtree(store, earlier, segment, node)? {
+                None => {}
+                Some(true) => {
+                    round.subtrees.pop();
+                    round.equal_subtrees.push(node);
+                    round.similar_regions.insert(region);
                 }
+                Some(false) => round.different_subtrees.extend(round.subtrees.pop()),
             }
-            if is_first_round || equal.len() > equal_count {
-                next_regions.extend(
-                    different
-                        .into_iter()
-                        .filter(|node| node.level > MAX_UNPROBED_LEVEL),
-                );
+            if Instant::now() >= deadline {
+                self.round = Some(round);
+                return Ok(RangeSet::new());
             }
         }
+        let spans = store.get_spans(segment.id);
+        let select_pending = |node: Node| spans.expand(pending, node.get_leaves());
+        let equal = round.equal_subtrees.iter();
+        let equal = Vec::from_iter(equal.map(|&node| spans.widen(&select_pending(node))));
+        let is_probed = |(node, region): &&(Node, Node)| {
+            node.level > MAX_UNPROBED_LEVEL && round.similar_regions.contains(region)
+        };
+        let next_regions = round.different_subtrees.iter().filter(is_probed);
+        let next_regions = Vec::from_iter(next_regions.map(|&(node, _)| node));
+        let mut deferred = Vec::new();
         let mut probes = Vec::new();
         for &region in &next_regions {
             let leaves = select_pending(region);
@@ -128,18 +177,22 @@ impl Comparison {
     }
 
     /// Returns whether the earlier file has the bytes of `node`, which is the root or a sibling of the
-    /// held leaves. If so, it keeps the hashes that prove `node`.
+    /// held leaves. If so, it keeps the hashes that prove `node`. Returns `None` if that takes a further call.
     fn compare_subtree(
         &mut self,
         store: &WorkerStore,
         earlier: &WorkerStore,
         segment: &SegmentRecord,
         node: Node,
-    ) -> Result<bool, StoreError> {
+    ) -> Result<Option<bool>, StoreError> {
         let tree = Tree::new(&segment.extent);
         let last_offset = segment.extent.find_previous(node.get_bytes().end);
         if last_offset.is_none_or(|offset| offset >= self.file.length) {
-            return Ok(false);
+            return Ok(Some(false));
+        }
+        match self.hash_blocks(store, earlier, segment, node)? {
+            Some(true) => {}
+            result => return Ok(result),
         }
         let leaves = RangeSet::from(node.get_leaves());
         let neighbors = store.get_neighbors(segment.id, &leaves);
@@ -149,41 +202,77 @@ impl Comparison {
             true => Ok(vec![segment.root]),
             false => compute_hashes(&tree, &[node], &mut view),
         };
-        self.hash_blocks(store, earlier, &tree, node)?;
         let actual = compute_hashes(&tree, &[node], &mut self.open_source(earlier, false));
         // After a read error, the bytes are fetched.
         if !actual.is_ok_and(|actual| expected.is_ok_and(|expected| expected == actual)) {
-            return Ok(false);
+            return Ok(Some(false));
         }
         let siblings = tree.list_siblings(&leaves);
         let hashes = compute_hashes(&tree, &siblings, &mut view).unwrap_or_default();
         self.verified_hashes
             .extend(siblings.into_iter().zip(hashes));
-        Ok(true)
+        Ok(Some(true))
     }
 
-    /// Adds the nodes under `node` to `earlier_hashes`, so that later rounds read their bytes no more.
+    /// Adds some nodes under `node` to `earlier_hashes`, so that later rounds read their bytes no more.
+    /// Returns whether all were readable, or `None` if some are left.
     fn hash_blocks(
         &mut self,
         store: &WorkerStore,
         earlier: &WorkerStore,
-        tree: &Tree,
+        segment: &SegmentRecord,
         node: Node,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Option<bool>, StoreError> {
+        let tree = Tree::new(&segment.extent);
         for level in BLOCK_LEVEL..=node.level {
             let shift = node.level - level;
             let indexes = node.index << shift..(node.index + 1) << shift;
             let mut nodes = Vec::from_iter(indexes.map(|index| Node { level, index }));
             nodes.retain(|node| tree.contains(*node) && !self.earlier_hashes.contains_key(node));
-            let hashes = Mutex::new(Vec::new());
-            run_steps_in_parallel(&nodes, |&node| {
-                let result = compute_hashes(tree, &[node], &mut self.open_source(earlier, false));
-                (hashes.lock()).extend(result.into_iter().map(|hashes| (node, hashes[0])));
+            let results = Mutex::new(Vec::new());
+            run_step(nodes.iter().copied(), |&node| {
+                let hash = self.find_recorded_hash(earlier, segment, node).or_else(|| {
+                    let source = &mut self.open_source(earlier, false);
+                    compute_hashes(&tree, &[node], source).ok()?.pop()
+                });
+                results.lock().push(hash.map(|hash| (node, hash)));
                 store.check_active()
             })?;
-            self.earlier_hashes.extend(hashes.into_inner());
+            let results = results.into_inner();
+            self.earlier_hashes
+                .extend(results.iter().flatten().copied());
+            if results.contains(&None) {
+                return Ok(Some(false));
+            } else if results.len() < nodes.len() {
+                return Ok(None);
+            }
         }
-        Ok(())
+        Ok(Some(true))
+    }
+
+    /// Returns the hash of the block `node` from the earlier journal, if one earlier segment has the same
+    /// offsets in it. That reads no payload, so a rerun soon is where the comparison was interrupted.
+    fn find_recorded_hash(
+        &self,
+        earlier: &WorkerStore,
+        segment: &SegmentRecord,
+        node: Node,
+    ) -> Option<Hash> {
+        if node.level != BLOCK_LEVEL {
+            return None;
+        }
+        let extent = segment.extent.clip(node.get_bytes());
+        let candidates = earlier.get_file_segments(self.file.id);
+        let start = extent.bounds().start;
+        let index = candidates.partition_point(|it| it.extent.bounds().start <= start);
+        let same = candidates.get(index.checked_sub(1)?)?;
+        let tree = Tree::new(&same.extent);
+        if same.extent.clip(node.get_bytes()) != extent || node.level > tree.get_root().level {
+            return None;
+        }
+        let entries = (earlier.index.lock()).find_entries(same.id, &node.get_leaves().into());
+        let mut view = View::load(earlier, same, &entries);
+        compute_hashes(&tree, &[node], &mut view).ok()?.pop()
     }
 
     fn open_source<'a>(&'a self, earlier: &'a WorkerStore, is_for_proof: bool) -> EarlierFile<'a> {

@@ -1,7 +1,5 @@
 //! The output that an update replaces, and the proof that nobody has modified it.
 
-use std::path::Path;
-
 use cep_layout::{FileRecord, RangeSet, RequestLayout};
 
 use crate::holder::progress::run_steps_in_parallel;
@@ -10,7 +8,7 @@ use crate::worker::error::StoreError;
 use crate::worker::existing_output::ExistingOutput;
 use crate::worker::final_check::MAX_PASS_COUNT;
 use crate::worker::payload::Payload;
-use crate::worker::state::{OutputForm, OutputLock, StoredRequest, get_metadata};
+use crate::worker::state::{OutputForm, OutputLock, StoredRequest};
 use crate::worker::{EarlierOutput, WorkerStore};
 
 impl EarlierOutput {
@@ -23,10 +21,16 @@ impl EarlierOutput {
         }
         paths.restore_journal()?;
         let finished = lock.get_finished_request();
-        let is_stored_request = !paths.has_previous_state()?
-            || finished.is_some_and(|stored| {
-                WorkerStore::is_previous_state_stale(paths, stored).unwrap_or(false)
-            });
+        let is_stored_request = match finished {
+            _ if !paths.has_previous_state()? => true,
+            // The previous state proves the output too if the selected bytes are equal.
+            Some(stored) => {
+                WorkerStore::count_proven_bytes(paths, stored)?
+                    .is_some_and(|(proven, _)| proven == stored.layout.requested_bytes())
+                    || WorkerStore::is_previous_state_stale(paths, stored)?
+            }
+            None => false,
+        };
         let (earlier_request, paths) = match is_stored_request {
             true => (finished.cloned(), paths.clone()),
             false => (paths.load_previous_request()?, paths.get_previous_paths()),
@@ -42,7 +46,7 @@ impl EarlierOutput {
         {
             return Ok(None);
         }
-        check_compatibility(&paths.output, &earlier_request, request)?;
+        check_compatibility(lock, &earlier_request, request)?;
         let store = WorkerStore::open_read_only(&paths, &earlier_request, payload)?;
         store.adopt_records(|_| true)?;
         if store.check_complete().is_err() {
@@ -112,10 +116,6 @@ impl EarlierOutput {
         is_exempt: &(impl Fn(&FileRecord) -> bool + Sync),
     ) -> Result<(), StoreError> {
         let (store, layout) = (&self.store, &self.store.layout);
-        // A failed read for a copy has removed these blocks from the index.
-        if store.index.lock().has_lost_spans() {
-            return Err(self.describe_modification("some bytes are wrong or unreadable".to_owned()));
-        }
         let blocks = parking_lot::Mutex::new(Vec::new());
         run_steps_in_parallel(layout.files(), |file| {
             if has_file(&existing.packed_offsets, layout, file) && !is_exempt(file) {
@@ -159,33 +159,44 @@ fn has_file(packed_offsets: &RangeSet, layout: &RequestLayout, file: &FileRecord
     pack(0) < pack(file.length) && packed_offsets.overlaps(&(pack(0)..pack(file.length)))
 }
 
-/// Refuses an update that is most likely a mistake, or that would delete the working directory.
+/// Refuses an update that is most likely a mistake, or that cannot delete the earlier output.
 fn check_compatibility(
-    output: &Path,
+    lock: &OutputLock,
     earlier: &StoredRequest,
     request: &StoredRequest,
 ) -> Result<(), StoreError> {
-    let is_other_directory = matches!(
-        (&earlier.form, &request.form),
-        (OutputForm::Tree { .. }, OutputForm::Tree { .. }) if earlier.form != request.form
-    );
     let reason = if !is_same_dataset(earlier, request) {
         "it is an output of another dataset, which --update does not replace"
-    } else if is_other_directory {
-        "it is an output of another directory of the dataset, which --update does not replace"
-    } else if contains_working_directory(output)? {
-        "it contains the working directory, which an update would delete; change to another one"
+    } else if is_other_directory(earlier, request) {
+        "it is an output of another directory or file of the dataset, which --update does not replace"
+    } else if lock.has_whole_version
+        && earlier.form != OutputForm::Packed
+        && !request.is_whole_version()
+    {
+        "it is an output of a whole version, which --update does not replace by a part of one"
     } else {
-        return Ok(());
+        return lock.paths.check_output_deletable();
     };
-    let path = output.to_owned();
+    let path = lock.paths.output.clone();
     Err(StoreError::InvalidOutput { path, reason })
 }
 
-fn contains_working_directory(output: &Path) -> Result<bool, StoreError> {
-    let is_directory = get_metadata(output)?.is_some_and(|metadata| metadata.is_dir());
-    let paths = std::env::current_dir().ok().zip(output.canonicalize().ok());
-    Ok(is_directory && paths.is_some_and(|(working, output)| working.starts_with(output)))
+/// Returns whether both requests are for different parts of their versions. One command can yield a file
+/// for one version and a tree for another.
+fn is_other_directory(earlier: &StoredRequest, request: &StoredRequest) -> bool {
+    let has_path = |packed: &StoredRequest, prefix: &str| match packed.layout.files() {
+        _ if prefix.is_empty() && packed.is_whole_version() => true,
+        [file] => prefix.strip_suffix('/') == Some(&file.name),
+        _ => false,
+    };
+    match (&earlier.form, &request.form) {
+        (OutputForm::Tree { strip_prefix }, OutputForm::Packed) => !has_path(request, strip_prefix),
+        (OutputForm::Packed, OutputForm::Tree { strip_prefix }) => {
+            let is_kept = |file: &FileRecord| find_file(&request.layout, &file.name).is_some();
+            !has_path(earlier, strip_prefix) && !earlier.layout.files().iter().all(is_kept)
+        }
+        (earlier_form, form) => earlier_form != form,
+    }
 }
 
 pub(super) fn is_same_dataset(left: &StoredRequest, right: &StoredRequest) -> bool {

@@ -23,13 +23,14 @@ use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
 
 use cep_layout::{FileId, SegmentRecord};
 use parking_lot::Mutex;
 
 use self::earlier_output::is_same_dataset;
 use super::error::StoreError;
+use super::final_check::AcceptedEvidence;
+use super::fingerprint::Fingerprint;
 use super::payload::Payload;
 use super::reuse_queue::ReuseQueue;
 use super::state::{
@@ -67,6 +68,7 @@ impl WorkerStore {
                 && !is_resumed
                 && stored.is_some_and(|stored| is_same_dataset(stored, &request))
                 && get_metadata(&paths.output)?.is_none()
+                && !lock.inherit_payload(&request)?
             {
                 lock.discard_stored_request()?;
             }
@@ -77,9 +79,10 @@ impl WorkerStore {
         if earlier.is_stored_request {
             paths.remove_previous_state()?;
         }
-        if earlier.is_stored_request || !is_resumed {
+        if earlier.is_stored_request || !is_resumed && !lock.inherit_payload(&request)? {
             lock.discard_stored_request()?;
         }
+        lock.renumber_segments(&request)?;
         let stored = lock.stored_request.as_ref();
         let registered = stored.filter(|stored| stored.is_same_registration(&request));
         request.id = registered.map_or(request.id, |stored| stored.id);
@@ -109,7 +112,6 @@ impl WorkerStore {
             linked_files,
             modified_file: OnceLock::new(),
             queue: Mutex::new(queue),
-            are_probes_abandoned: AtomicBool::new(false),
         }));
         Ok(Opening::Update(Box::new(store)))
     }
@@ -151,6 +153,48 @@ impl WorkerStore {
             update.modified_file.get_or_init(|| file);
             true
         })
+    }
+
+    /// Returns a value that changes with a write to a linked file, unless one has a defect.
+    pub(super) fn read_link_fingerprint(&self) -> Result<Option<Fingerprint>, StoreError> {
+        match (&self.update, &self.payload) {
+            (Some(_), Payload::Tree(tree)) => {
+                tree.combine_file_fingerprints(|file| self.is_linked(file.id))
+            }
+            _ => Ok(Some(Fingerprint::default())),
+        }
+    }
+
+    /// Fails if a linked file, which the user can reach at any time, is wrong after the exchange.
+    /// `fingerprint` precedes the final check.
+    pub(super) fn check_links(&self, fingerprint: Option<Fingerprint>) -> Result<(), StoreError> {
+        let current = self.read_link_fingerprint()?;
+        if current.is_some() && current == fingerprint {
+            return Ok(());
+        }
+        let path = &self.get_output()?.paths.output;
+        let describe = |reason| StoreError::OutputModified {
+            path: path.clone(),
+            reason,
+        };
+        let segments = self.layout.segments().iter();
+        let segments = segments.filter(|segment| self.is_linked(segment.file));
+        self.find_damage(
+            &self.payload,
+            segments,
+            AcceptedEvidence::MerkleTree,
+            |segment, _, _| {
+                let name = self
+                    .layout
+                    .get_file(segment.file)
+                    .map_or("", |file| &file.name);
+                Err(describe(format!(
+                    "{name:?} has changed while the versions were exchanged"
+                )))
+            },
+        )?;
+        let reason = "a file has changed its length while the versions were exchanged";
+        current.map(drop).ok_or_else(|| describe(reason.to_owned()))
     }
 
     /// Checks the complete payload, and that the earlier output is unmodified.

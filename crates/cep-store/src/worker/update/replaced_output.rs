@@ -17,6 +17,7 @@ use crate::files::{get_parent_directory, sync_directory};
 use crate::holder::progress::run_steps_in_parallel;
 use crate::io_error::IoContext;
 use crate::worker::WorkerStore;
+use crate::worker::deletion::check_no_mount_point;
 use crate::worker::error::StoreError;
 use crate::worker::payload::Payload;
 use crate::worker::state::{MAX_NAME_BYTES, OutputForm, StatePaths, get_metadata};
@@ -56,6 +57,7 @@ impl StatePaths {
         if !has_expected_type {
             return Ok(());
         }
+        check_no_mount_point(path)?;
         let payload = Payload::open_for_reading(path, &request)?;
         let store = WorkerStore::open_read_only(&previous_paths, &request, payload)?;
         store.adopt_records(|_| true)?;

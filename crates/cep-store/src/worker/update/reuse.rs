@@ -4,24 +4,21 @@
 //! the worker does not pull them. A copy is verified like a received block.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::Ordering;
 
 use cep_layout::{FileId, LEAF_BYTES, RangeSet, SegmentId, SegmentRecord};
 use cep_messages::pull::{BlockOutcome, BlockRequest};
 use cep_proof::{Anchors, Node, get_covering_leaves, get_leaf_bytes};
 use parking_lot::Mutex;
 
-use super::comparison::BLOCK_LEVEL;
+use super::comparison::{BLOCK_LEVEL, run_step};
 use crate::BlockSource;
-use crate::holder::progress::{record_progress, run_steps_in_parallel};
+use crate::holder::progress::record_progress;
 use crate::worker::block_index::{Entry, Evidence};
 use crate::worker::error::{StoreError, WriteError};
 use crate::worker::record::Record;
 use crate::worker::reuse_queue::{Comparison, ReuseQueue, Source, Task};
 use crate::worker::{EarlierOutput, Reverified, WorkerStore};
 
-/// The blocks of one step. An interruption waits for a step.
-const STEP_BLOCK_COUNT: usize = 128;
 /// A changed segment is fetched whole if the earlier file has fewer of its leaves: 64 KiB.
 const MIN_COMPARED_LEAF_COUNT: u64 = 256;
 
@@ -111,13 +108,6 @@ impl WorkerStore {
         (self.update.as_ref()).is_some_and(|update| !update.queue.lock().waiting.is_empty())
     }
 
-    /// Makes [`Self::verify_next`] wait for no leaf, since some are unavailable. Does no I/O.
-    pub fn abandon_probes(&self) {
-        if let Some(update) = &self.update {
-            update.are_probes_abandoned.store(true, Ordering::Relaxed);
-        }
-    }
-
     /// Runs one step, if one can run now.
     pub(in crate::worker) fn reuse_next(&self) -> Result<Option<Reverified>, StoreError> {
         let Some(update) = &self.update else {
@@ -125,8 +115,7 @@ impl WorkerStore {
         };
         let ReuseQueue { ready, waiting } = &mut *update.queue.lock();
         if ready.is_empty() {
-            let is_abandoned = update.are_probes_abandoned.load(Ordering::Relaxed);
-            ready.extend(waiting.extract_if(.., |task| is_abandoned || !self.is_waiting(task)));
+            ready.extend(waiting.extract_if(.., |task| !self.is_waiting(task)));
         }
         let Some(mut task) = ready.pop_front() else {
             return Ok(None);
@@ -134,7 +123,6 @@ impl WorkerStore {
         let (id, earlier) = (task.segment, &update.earlier.store);
         let segment = self.layout.get_segment(id);
         let segment = segment.expect("the layout has the segment of each task");
-        let is_abandoned = self.is_waiting(&task);
         let (intact, damaged) = match &mut task.source {
             Source::Link => (task.pending.clone(), RangeSet::new()),
             Source::Segment(source) => self.copy_blocks(id, &task.pending, |leaves, payload| {
@@ -144,15 +132,18 @@ impl WorkerStore {
                     BlockOutcome::Partial { served, .. } => served,
                 }
             })?,
-            Source::File(_) if is_abandoned => (RangeSet::new(), task.pending.clone()),
             Source::File(comparison) => {
                 comparison.run_step(self, earlier, segment, &task.pending)?
             }
         };
         task.pending = task.pending.subtract(&intact.union(&damaged));
+        let mut compared = RangeSet::new();
         match self.is_waiting(&task) {
             _ if task.pending.is_empty() => {}
-            true => waiting.push(task),
+            true => {
+                compared.clone_from(&task.pending);
+                waiting.push(task);
+            }
             false => ready.push_front(task),
         }
         Ok(Some(Reverified {
@@ -160,6 +151,7 @@ impl WorkerStore {
             requested_bytes: self.get_spans(id).count_bytes(&intact),
             intact,
             damaged,
+            compared,
         }))
     }
 
@@ -184,7 +176,7 @@ impl WorkerStore {
         };
         let blocks = std::iter::successors(find_block(0), |block| find_block(block.end));
         let results = Mutex::new([RangeSet::new(), RangeSet::new()]);
-        run_steps_in_parallel(&Vec::from_iter(blocks.take(STEP_BLOCK_COUNT)), |block| {
+        run_step(blocks, |block| {
             let request = create_request(segment, &converter.expand(spans, block.clone()));
             let mut payload = Vec::with_capacity(get_leaf_bytes(block.clone()).count());
             let served = read(&request.leaves, &mut payload);

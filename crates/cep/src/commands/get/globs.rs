@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cep_peer::{Config, Query, SchedulerClient};
+use cep_peer::{AliasKey, Config, Query, SchedulerClient};
 
 use crate::paths::{has_wildcard, match_glob};
 
@@ -11,7 +11,7 @@ use crate::paths::{has_wildcard, match_glob};
 pub async fn expand_globs(
     config: &Config,
     query: &mut Query,
-    titles: &[String],
+    (titles, alias_key): (&[String], Option<AliasKey>),
     output: Option<PathBuf>,
 ) -> Result<()> {
     if !query.paths.iter().any(|path| has_wildcard(path)) {
@@ -20,7 +20,7 @@ pub async fn expand_globs(
     let client = SchedulerClient::new(config)?;
     let has_state = {
         let (query, client, titles) = (query.clone(), client.clone(), titles.to_vec());
-        move || output.is_some_and(|output| query.has_state(&client, &titles, &output))
+        move || output.is_some_and(|output| query.has_state(&client, (&titles, alias_key), &output))
     };
     // The output's disk may be blocked.
     if cep_transport::run_on_thread("cep-state", has_state).await? {

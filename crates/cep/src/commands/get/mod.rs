@@ -225,19 +225,19 @@ async fn download(
         }
         let request = (query, titles.clone(), alias_key, peer.clone());
         let result = run_query(arguments, &config, request, &runtime, reporter, transfer).await;
-        if !is_refused_as_removed(&result) || resumed_output.take().is_none() {
+        if !is_refused_as_absent(&result) || resumed_output.take().is_none() {
             return result;
         }
     }
 }
 
-/// Returns whether a request has ended before it was valid, because its version was removed.
-fn is_refused_as_removed(result: &Result<Summary>) -> bool {
+/// Returns whether a request has ended before it was valid, as it does if its version was removed, or lost in a restore.
+fn is_refused_as_absent(result: &Result<Summary>) -> bool {
     let error = match result {
         Ok(summary) => (summary.error.as_ref()).filter(|_| summary.request_id.is_none()),
         Err(error) => error.downcast_ref(),
     };
-    error.is_some_and(|error| error.is_version_removed)
+    error.is_some_and(|error| error.kind() == ErrorKind::NotFound)
 }
 
 /// The part of [`download`] that follows the resolution of `NAME@latest`.
@@ -249,8 +249,14 @@ async fn run_query(
     reporter: &Reporter,
     transfer: &mut Option<Transfer>,
 ) -> Result<Summary> {
-    globs::expand_globs(config, &mut query, &titles, arguments.output.clone()).await?;
-    titles::check_titles(config, arguments, &query, &mut titles).await?;
+    globs::expand_globs(
+        config,
+        &mut query,
+        (&titles, alias_key),
+        arguments.output.clone(),
+    )
+    .await?;
+    titles::check_titles(config, arguments, &query, (&mut titles, alias_key)).await?;
     let Some(output) = arguments
         .output
         .clone()

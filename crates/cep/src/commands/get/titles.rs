@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cep_layout::{ParseError, trim_path, validate_file_name};
-use cep_peer::{Config, Error, Query, SchedulerClient, catalog};
+use cep_peer::{AliasKey, Config, Error, Query, SchedulerClient, catalog};
 
 use super::Arguments;
 
@@ -19,7 +19,7 @@ pub async fn check_titles(
     config: &Config,
     arguments: &Arguments,
     query: &Query,
-    titles: &mut Vec<String>,
+    (titles, alias_key): (&mut Vec<String>, Option<AliasKey>),
 ) -> Result<(), Error> {
     if titles.is_empty() {
         return Ok(());
@@ -30,8 +30,9 @@ pub async fn check_titles(
         let (query, client, output) = (query.clone(), client.clone(), arguments.output.clone());
         let titles = titles.clone();
         // The output's disk may be blocked.
-        let has_state =
-            move || output.is_some_and(|output| query.has_state(&client, &titles, &output));
+        let has_state = move || {
+            output.is_some_and(|output| query.has_state(&client, (&titles, alias_key), &output))
+        };
         cep_transport::run_on_thread("cep-state", has_state).await
     };
     let entries = tokio::select! {
