@@ -1,6 +1,7 @@
 """A FUSE view of a directory, whose locks exclude only the users of one mount, as with sshfs.
 
-Reads of a file fail with EIO while `NAME.eio` exists at the root of the directory. While `cache-listings` exists
+Reads of a file fail with EIO while `NAME.eio` exists at the root of the directory, and return zeros while `NAME.zeros` does.
+While `cache-listings` exists
 there, a mount keeps each listing for 20 s, as sshfs does. While `no-inodes` exists there, no file can be created.
 Its content may name the error.
 """
@@ -38,6 +39,8 @@ class Passthrough(Operations):
     def read(self, path, length, offset, handle):
         if os.path.exists(f"{self.root}/{os.path.basename(path)}.eio"):
             raise FuseOSError(errno.EIO)
+        if os.path.exists(f"{self.root}/{os.path.basename(path)}.zeros"):
+            return bytes(len(os.pread(handle, length, offset)))
         return os.pread(handle, length, offset)
 
     def write(self, path, data, offset, handle):

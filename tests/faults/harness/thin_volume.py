@@ -1,10 +1,12 @@
 """A thin-provisioned volume, on which writeback can fail. Needs root."""
 
 import os
+from pathlib import Path
 
 from harness.downloads import mount_filesystem
 from harness.recorder import run_shell
 
+PAGE_BYTES = 4096
 MKFS_OPTIONS = {"ext4": "-b 4096 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0", "xfs": "-K"}
 
 
@@ -40,3 +42,12 @@ def count_sync_errors(paths):
             except OSError:
                 error_count += 1
     return error_count
+
+
+def count_wrong_pages(directory: Path, files: dict[str, bytes]) -> int:
+    """Compare the files in `directory` with `files`, a dictionary of names and contents."""
+    page_count = 0
+    for name, expected in files.items():
+        actual = (directory / name).read_bytes()
+        page_count += sum(actual[x : x + PAGE_BYTES] != expected[x : x + PAGE_BYTES] for x in range(0, len(expected), PAGE_BYTES))
+    return page_count
