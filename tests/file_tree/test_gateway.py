@@ -2,9 +2,11 @@
 
 import contextlib
 import email
+import os
 import random
 import re
 import socket
+import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
@@ -121,6 +123,8 @@ def test_http_statuses(gateway: Server, s3: S3Client, version: str) -> None:
         ("a.txt", {"If-Match": tag}, 200),
         ("a0", {"If-Match": tag}, 412),
         ("/a//b", {}, 200),
+        ("./a/./b", {}, 200),
+        ("a/c/../b", {}, 200),
         ("a/x", {}, 404),
         ("%ff", {}, 400),
     ]:
@@ -173,6 +177,48 @@ def test_a_request_needs_the_secret(gateway: Server, s3: S3Client, version: str)
     presigned_url = s3.generate_presigned_url("get_object", {"Bucket": "cep", "Key": key})
     assert fetch_url(presigned_url) == (200, b"a.txt")
     assert fetch_url(presigned_url.replace("a.txt", "a0"))[0] == 403
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to become another user")
+def test_the_url_is_useless_to_another_user(gateway: Server, version: str) -> None:
+    url, secret = gateway.info["url"], gateway.info["secret_access_key"]
+
+    def fetch_as_other_user(root_url: str) -> str:
+        command = ["curl", "-q", "--silent", "--noproxy", "*", f"{root_url}/{version}/a.txt"]
+        return subprocess.run(command, user=65534, cwd="/", capture_output=True, text=True).stdout
+
+    assert "valid only for the gateway's user" in fetch_as_other_user(url)
+    assert fetch_as_other_user(f"{gateway.info['s3_endpoint']}/{secret}") == "a.txt"
+    assert secret not in url
+    client = create_s3_client(gateway, aws_secret_access_key=url.rpartition("/")[2])
+    assert get_error_code(client.get_object, Key=f"{version}/a.txt") == "SignatureDoesNotMatch"
+
+
+def test_the_end_of_the_gateway_resets_a_response(cluster: Cluster, version: str) -> None:
+    with (
+        start_server(cluster.config, "gateway") as server,
+        OPENER.open(f"{server.info['url']}/{version}/large") as response,
+    ):
+        server.process.kill()
+        with pytest.raises(ConnectionResetError):
+            while response.read(MIB):
+                pass
+
+
+def test_a_listing_of_an_unsealed_or_removed_version_fails(cluster: Cluster, s3: S3Client) -> None:
+    cluster.publish_path("listed@1", write_files(cluster, {"a": b"1", "b": b"2"}), 0)
+    for prefix in ["listed@1", "listed@1/", "listed@1/a", "listed@2/"]:
+        assert get_error_code(s3.list_objects_v2, Prefix=prefix) == "NoSuchKey"
+    cluster.run_command("seal", "listed@1")
+    cluster.run_command("rm", "listed@1")
+    for arguments in [
+        {"Prefix": "listed@1"},
+        {"Prefix": "listed@1/"},
+        {"Prefix": "list", "ContinuationToken": "listed@1/a"},
+        {"ContinuationToken": "listed@1/a"},
+    ]:
+        assert get_error_code(s3.list_objects_v2, **arguments) == "ServiceUnavailable"
+    assert get_error_code(s3.list_objects, Marker="listed@1/a") == "ServiceUnavailable"
 
 
 def test_other_s3_operations(

@@ -8,6 +8,7 @@ mod counting;
 pub mod fair_queue;
 pub mod heartbeats;
 pub mod leader;
+pub mod modification_times;
 pub mod monitor;
 pub mod nodes;
 pub mod operations;

@@ -6,10 +6,10 @@ mod format_3;
 mod format_4;
 mod format_5;
 
-use cep_layout::PeerId;
+use cep_layout::{PeerId, VersionInfo};
 use cep_messages::access::GrantRevision;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
-use cep_messages::log::{Applied, Change, Command, CommandResult, RequestCommand};
+use cep_messages::log::{Applied, Change, Command, CommandResult, RequestCommand, UnixSeconds};
 use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::{AccessState, ChangeContext, describe_change};
 use crate::catalog::Catalog;
 use crate::copy_policy::{CopyPolicy, PolicyChange};
+use crate::modification_times::{ModificationTimes, TimeChange};
 use crate::nodes::NodeTable;
 use crate::operations::OperationTable;
 use crate::requests::RequestTable;
@@ -35,6 +36,7 @@ pub struct ClusterState {
     pub revoked_credentials: Revocations,
     pub access: AccessState,
     pub operations: OperationTable,
+    modification_times: ModificationTimes,
     pub copy_policy: CopyPolicy,
 }
 
@@ -142,6 +144,12 @@ impl ClusterState {
         }
     }
 
+    /// Returns the time of the files of the sealed version `info`, unless a release without times has sealed it.
+    pub fn get_modification_time(&self, info: &VersionInfo) -> Option<UnixSeconds> {
+        (self.modification_times.get(&info.name))
+            .or_else(|| self.catalog.get_seal_time(info.get_catalog_id()))
+    }
+
     fn apply_change(
         &mut self,
         log_index: u64,
@@ -151,7 +159,12 @@ impl ClusterState {
         match change {
             Change::Catalog(command) => {
                 let effect = (self.access).authorize_command(&self.catalog, context, &command)?;
+                let time_change =
+                    TimeChange::from_command(&command).filter(|_| !context.is_format_5);
                 let applied = self.apply(log_index, Command::Catalog(command))?;
+                if let Some(change) = time_change {
+                    self.modification_times.apply(change, &applied);
+                }
                 if let Some(effect) = effect {
                     self.access.record_command(context, effect);
                 }

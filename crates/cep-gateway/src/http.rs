@@ -26,8 +26,7 @@ pub async fn handle_request(
 ) -> Result<Response, Rejection> {
     check_method(request)?;
     let (namespace, path) = (&objects.namespace, decode_path(encoded_path)?);
-    // Programs that join URLs often repeat a slash, and a 404 would read as an absent file.
-    let mut components = path.split('/').filter(|component| !component.is_empty());
+    let mut components = resolve_components(&path).into_iter();
     let target = match components.next() {
         Some(name) => {
             let version = namespace.find_version(name).await?;
@@ -65,6 +64,20 @@ pub async fn handle_request(
             ))
         }
     }
+}
+
+/// Splits `path`, and removes its dot segments as in RFC 3986. Programs that join URLs also repeat slashes,
+/// and a 404 would read as an absent file.
+fn resolve_components(path: &str) -> Vec<&str> {
+    let mut components = Vec::new();
+    for component in path.split('/') {
+        match component {
+            "" | "." => {}
+            ".." => drop(components.pop()),
+            name => components.push(name),
+        }
+    }
+    components
 }
 
 async fn send_index(

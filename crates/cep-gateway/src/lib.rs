@@ -1,11 +1,13 @@
 //! Serves a [`cep_vfs::Namespace`] over HTTP and the read-only S3 API, on one port. See
 //! `journal/mount-and-gateway.md`.
 //!
-//! A path that starts with the secret is an HTTP request. Any other must be a signed S3 request.
+//! A path that starts with the secret or the local token is an HTTP request. Any other must be a signed S3 request.
 
+mod clients;
 mod connection;
 mod http;
 mod object;
+mod peer_user;
 mod ranges;
 mod response;
 mod s3;

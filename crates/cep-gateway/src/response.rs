@@ -15,7 +15,7 @@ use percent_encoding::percent_decode_str;
 
 use crate::text::escape_markup;
 
-/// An error closes the connection before the declared length or the last chunk.
+/// An error resets the connection before the declared length or the last chunk.
 pub type Body = UnsyncBoxBody<Bytes, Error>;
 pub type Response = hyper::Response<Body>;
 pub type Request = hyper::http::request::Parts;
@@ -81,6 +81,10 @@ impl Rejection {
         Self::new(StatusCode::BAD_REQUEST, "InvalidArgument", message)
     }
 
+    pub fn is_temporary(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+
     pub fn format_as_text(&self) -> Response {
         let content = format!("{}\n", self.message);
         self.add_headers(build_response(
@@ -103,6 +107,12 @@ impl Rejection {
             _ => {}
         }
         response
+    }
+}
+
+impl Display for Rejection {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.message)
     }
 }
 

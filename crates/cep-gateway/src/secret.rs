@@ -1,7 +1,9 @@
-//! The one secret of a gateway: the first component of its URLs, and its S3 secret access key.
+//! The one secret of a gateway: its S3 secret access key, and the source of the first component of its URLs.
 
 use std::ops::RangeInclusive;
 use std::str::FromStr;
+
+use aws_lc_rs::hmac;
 
 use crate::text::format_hex;
 
@@ -17,6 +19,15 @@ impl Secret {
 
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// Returns a token that is valid only for this process's user on this host. Programs such as `ncks` need
+    /// the URL in their command line, which other users can read.
+    pub fn derive_local_token(&self) -> Self {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.0.as_bytes());
+        Self(format_hex(
+            &hmac::sign(&key, b"cep gateway local token").as_ref()[..16],
+        ))
     }
 
     /// Compares it with `text` in constant time.

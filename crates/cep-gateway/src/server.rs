@@ -11,6 +11,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::net::sockopt::set_socket_linger;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -24,7 +25,7 @@ use crate::Secret;
 use crate::connection::Connection;
 
 /// Further connections wait in the listen queue. Each can hold a few MiB of a response.
-const MAX_CONNECTION_COUNT: usize = 4096;
+const MAX_CONNECTION_COUNT: u64 = 4096;
 /// The limit of a handshake, and of the wait for the next request's header.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -65,20 +66,17 @@ pub async fn serve(
     tls: Option<TlsAcceptor>,
     secret: Secret,
 ) -> Infallible {
-    let (namespace, slots) = (
-        Arc::new(namespace),
-        Arc::new(Semaphore::new(MAX_CONNECTION_COUNT)),
-    );
+    // Half of the descriptors remain for the holders and the schedulers.
+    let connection_count = MAX_CONNECTION_COUNT.min(cep_transport::get_descriptor_limit() / 2);
+    let slots = Arc::new(Semaphore::new(connection_count as usize));
+    let namespace = Arc::new(namespace);
     loop {
         let slot = slots.clone().acquire_owned().await;
         match listener.accept().await {
             Ok((socket, peer)) => {
-                let (connection, tls) = (
-                    Connection::new(namespace.clone(), secret.clone()),
-                    tls.clone(),
-                );
+                let (namespace, secret, tls) = (namespace.clone(), secret.clone(), tls.clone());
                 tokio::spawn(async move {
-                    if let Err(error) = serve_socket(connection, socket, tls).await {
+                    if let Err(error) = serve_socket(namespace, secret, socket, tls).await {
                         tracing::debug!("the connection from {peer} has failed: {error}");
                     }
                     drop(slot);
@@ -92,28 +90,38 @@ pub async fn serve(
     }
 }
 
+/// Many clients take the end of the stream for the end of a body, whatever length it has declared. So the
+/// socket is reset if a body fails, and also if this process ends.
 async fn serve_socket(
-    connection: Connection,
-    socket: TcpStream,
+    namespace: Arc<Namespace>,
+    secret: Secret,
+    mut socket: TcpStream,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    match tls {
+    set_socket_linger(&socket, Some(Duration::ZERO))?;
+    let connection = Connection::new(namespace, secret, socket.peer_addr()?, socket.local_addr()?);
+    let result = match tls {
         Some(tls) => {
             serve_requests(
                 connection,
-                timeout(IDLE_TIMEOUT, tls.accept(socket)).await??,
+                timeout(IDLE_TIMEOUT, tls.accept(&mut socket)).await??,
             )
             .await
         }
-        None => serve_requests(connection, socket).await,
+        None => serve_requests(connection, &mut socket).await,
+    };
+    // A reset would discard the unsent end of a complete response.
+    if !result.as_ref().is_err_and(hyper::Error::is_user) {
+        set_socket_linger(&socket, None)?;
     }
+    result.map_err(io::Error::other)
 }
 
 async fn serve_requests(
     connection: Connection,
     stream: impl AsyncRead + AsyncWrite + Unpin,
-) -> io::Result<()> {
+) -> hyper::Result<()> {
     let connection = &connection;
     let service = service_fn(move |request: hyper::Request<Incoming>| async move {
         Ok::<_, Infallible>(connection.handle_request(&request.into_parts().0).await)
@@ -125,5 +133,4 @@ async fn serve_requests(
         .title_case_headers(true)
         .serve_connection(TokioIo::new(stream), service)
         .await
-        .map_err(io::Error::other)
 }

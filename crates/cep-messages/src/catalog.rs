@@ -223,6 +223,8 @@ pub struct Resolution {
     /// All records of all files of `entries`, if they are few. It saves a
     /// [`CatalogCall::GetRecords`].
     pub records: Option<RecordPage>,
+    /// See [`VersionSummary::modified_at`].
+    pub modified_at: Option<UnixSeconds>,
 }
 
 /// A file or directory of a sealed version.
@@ -289,6 +291,8 @@ pub struct VersionSummary {
     pub node_count: usize,
     /// The leader's time at the seal. `None` also if a release without seal times has sealed it.
     pub sealed_at: Option<UnixSeconds>,
+    /// The time of its files: `sealed_at`, or a second after that of the previous seal if that is later.
+    pub modified_at: Option<UnixSeconds>,
     /// Whether `NAME@latest` means this version.
     pub is_latest: bool,
     /// The version from whose files it has started. That may have been removed since.

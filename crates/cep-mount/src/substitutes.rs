@@ -12,7 +12,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use cep_vfs::Version;
+use cep_vfs::{Version, is_chunk_key};
 use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -62,13 +62,6 @@ impl Substitute {
 /// Returns the last component of `path`.
 pub fn get_last_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
-}
-
-/// Returns whether `path` ends like the key of a Zarr chunk: `0`, `0.1` or `c.0.1`.
-fn is_chunk_key(path: &str) -> bool {
-    let name = get_last_name(path);
-    let mut indexes = name.strip_prefix("c.").unwrap_or(name).split('.');
-    indexes.all(|index| !index.is_empty() && index.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
 #[derive(Default)]

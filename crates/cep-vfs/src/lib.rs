@@ -6,6 +6,7 @@
 
 mod access_pattern;
 mod block_cache;
+mod chunk_keys;
 mod error;
 mod fetch;
 mod file_sequence;
@@ -16,8 +17,9 @@ mod page_cache;
 mod small_files;
 mod version;
 
-pub use cep_layout::FileId;
+pub use cep_layout::{FileId, VersionName};
 pub use cep_messages::catalog::PathEntry;
+pub use chunk_keys::is_chunk_key;
 pub use error::Error;
 pub use listing::get_sort_key;
 pub use namespace::{MIN_MEMORY_BYTES, Namespace};

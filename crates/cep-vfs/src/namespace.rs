@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cep_layout::{VersionInfo, VersionName};
 use cep_messages::catalog::PathEntry;
+use cep_messages::log::UnixSeconds;
 use cep_peer::{Client, ClientError};
 use cep_session::{ErrorKind, catalog};
 use parking_lot::Mutex;
@@ -48,10 +49,14 @@ impl Namespace {
     pub async fn list_versions(&self) -> Result<Vec<Arc<Version>>, Error> {
         let summaries = (self.client.list_versions().await)
             .inspect_err(|error| tracing::warn!("cannot list the versions: {error}"))?;
-        let sealed = summaries.into_iter().filter_map(|summary| summary.sealed);
+        let sealed = summaries
+            .into_iter()
+            .filter_map(|summary| Some((summary.sealed?, summary.modified_at)));
         let scheduler = self.client.get_scheduler();
-        let readable = sealed.filter(|info| scheduler.check_access(&info.name).is_ok());
-        readable.map(|info| self.register_version(info)).collect()
+        let readable = sealed.filter(|(info, _)| scheduler.check_access(&info.name).is_ok());
+        readable
+            .map(|(info, modified_at)| self.register_version(info, modified_at))
+            .collect()
     }
 
     /// Returns whether a leader has answered this process recently.
@@ -83,7 +88,7 @@ impl Namespace {
         };
         match lookup.await {
             Ok(resolution) if resolution.version.name == name => {
-                self.register_version(resolution.version)
+                self.register_version(resolution.version, resolution.modified_at)
             }
             Ok(resolution) => {
                 let message = format!(
@@ -103,7 +108,11 @@ impl Namespace {
         }
     }
 
-    fn register_version(&self, info: VersionInfo) -> Result<Arc<Version>, Error> {
+    fn register_version(
+        &self,
+        info: VersionInfo,
+        modified_at: Option<UnixSeconds>,
+    ) -> Result<Arc<Version>, Error> {
         let mut versions = self.versions.lock();
         if let Some(version) = versions.get(&info.name) {
             return Ok(version.clone());
@@ -114,7 +123,12 @@ impl Namespace {
             )));
         }
         let scheduler = self.client.get_scheduler().clone();
-        let version = Arc::new(Version::new(versions.len() as u32, info, scheduler));
+        let version = Arc::new(Version::new(
+            versions.len() as u32,
+            info,
+            modified_at,
+            scheduler,
+        ));
         versions.insert(version.name().clone(), version.clone());
         Ok(version)
     }

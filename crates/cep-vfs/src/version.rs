@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use cep_layout::{VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::PathEntry;
+use cep_messages::log::UnixSeconds;
 use cep_peer::ClientError;
 use cep_session::{ErrorKind, SchedulerClient, catalog};
 use parking_lot::Mutex;
@@ -33,6 +34,7 @@ const FIRST_MODIFICATION_TIME: Duration = Duration::from_secs(946_684_800);
 pub struct Version {
     index: u32,
     info: VersionInfo,
+    modified_at: Option<UnixSeconds>,
     pub(crate) file_sequence: Mutex<FileSequence>,
     scheduler: SchedulerClient,
     /// Notifies only when the version becomes valid or invalid.
@@ -58,7 +60,12 @@ struct Status {
 }
 
 impl Version {
-    pub(crate) fn new(index: u32, info: VersionInfo, scheduler: SchedulerClient) -> Self {
+    pub(crate) fn new(
+        index: u32,
+        info: VersionInfo,
+        modified_at: Option<UnixSeconds>,
+        scheduler: SchedulerClient,
+    ) -> Self {
         scheduler.bind_digest(&info);
         Self {
             index,
@@ -69,6 +76,7 @@ impl Version {
                 checked_at: Instant::now(),
             }),
             info,
+            modified_at,
             file_sequence: Mutex::default(),
             scheduler,
             refresh_lock: tokio::sync::Mutex::default(),
@@ -91,10 +99,12 @@ impl Version {
         self.info.format_digest()
     }
 
-    /// Returns a time between 2000 and 2009 that depends only on the digest. Tools that compare
-    /// lengths and times, such as rsync, would take the files of two versions for equal if it were
-    /// constant.
+    /// Returns the time of the seal. A version without one gets a time between 2000 and 2009 from its
+    /// digest, since tools such as rsync would take the files of two versions with one time for equal.
     pub fn get_modification_time(&self) -> SystemTime {
+        if let Some(seconds) = self.modified_at {
+            return SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        }
         let [a, b, c, d, ..] = self.info.digest;
         let seconds = u32::from_le_bytes([a, b, c, d]) >> 4;
         SystemTime::UNIX_EPOCH + FIRST_MODIFICATION_TIME + Duration::from_secs(seconds.into())

@@ -10,7 +10,6 @@ CONTROL=1 kills nothing.
 """
 
 import errno
-import http.client
 import os
 import signal
 import subprocess
@@ -20,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import netCDF4
 import numpy as np
-from harness.file_tree import MIB, create_content, fetch_url, measure_call, publish_halves, start_gateway, start_mount
+from harness.file_tree import MIB, OPENER, create_content, fetch_url, measure_call, publish_halves, start_gateway, start_mount
 from harness.local_cluster import start_cluster
 from harness.script import IS_CONTROL, run_reproduction
 
@@ -60,10 +59,14 @@ def read_in_order(path, block_bytes):
 
 
 def fetch_file(url):
-    try:
-        return fetch_url(url)[0]
-    except http.client.IncompleteRead as error:
-        return "aborted" if CONTENT.startswith(error.partial) else "wrong bytes"
+    received = bytearray()
+    with OPENER.open(url, timeout=100) as response:
+        try:
+            while block := response.read1():
+                received += block
+        except ConnectionResetError:
+            return "aborted" if CONTENT.startswith(received) else "wrong bytes"
+    return response.status if received == CONTENT else "ended early"
 
 
 def fetch_range(url, start, end):

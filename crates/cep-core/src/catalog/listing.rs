@@ -41,6 +41,7 @@ impl Catalog {
                     sealed.placement.list_holders().len()
                 }),
                 sealed_at: self.get_seal_time(version),
+                modified_at: None,
                 is_latest: self.find_latest_id(name.get_dataset()) == Some(version),
             }
         });
@@ -135,6 +136,7 @@ impl VersionView {
             version: self.info.clone(),
             entries,
             records,
+            modified_at: None,
         })
     }
 

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use cep_vfs::{Error, Namespace, PathEntry, Version, get_sort_key};
+use cep_vfs::{Error, Namespace, PathEntry, Version, VersionName, get_sort_key};
 use time::OffsetDateTime;
 
 use super::query::Query;
@@ -47,14 +47,11 @@ impl Selection<'_> {
     async fn list_items(&self, namespace: &Namespace) -> Result<Vec<Item>, Error> {
         let mut items = Vec::new();
         if let Some((name, _)) = self.prefix.split_once('/') {
-            if let Some(version) = ignore_absence(namespace.find_version(name).await)? {
-                self.extend_items(namespace, &version, &mut items).await?;
-            }
+            let version = namespace.find_version(name).await?;
+            self.extend_items(namespace, &version, &mut items).await?;
             return Ok(items);
         }
-        let mut versions = namespace.list_versions().await?;
-        versions.retain(|version| version.name().as_str().starts_with(self.prefix));
-        versions.sort_by_cached_key(|version| format_root_key(version));
+        let versions = self.list_versions(namespace).await?;
         for version in versions {
             let (key, entry) = (format_root_key(&version), version.get_root());
             if items.len() == self.count {
@@ -70,6 +67,27 @@ impl Selection<'_> {
             }
         }
         Ok(items)
+    }
+
+    /// Returns the versions that start with the prefix, in key order. Fails if the prefix or the previous
+    /// page names one that cannot be read, since a sync tool deletes the files that a listing lacks.
+    async fn list_versions(&self, namespace: &Namespace) -> Result<Vec<Arc<Version>>, Error> {
+        let mut versions = namespace.list_versions().await?;
+        let continued = (self.after.split_once('/'))
+            .filter(|(name, _)| self.is_recursive && name.starts_with(self.prefix));
+        if let Some((name, _)) = continued {
+            versions.extend(ignore_absence(namespace.find_version(name).await)?);
+        }
+        versions.retain(|version| version.name().as_str().starts_with(self.prefix));
+        if self.prefix.parse::<VersionName>().is_ok() {
+            match namespace.find_version(self.prefix).await {
+                Err(Error::Absent(_) | Error::Alias(_)) if !versions.is_empty() => {}
+                result => versions.push(result?),
+            }
+        }
+        versions.sort_by_cached_key(|version| format_root_key(version));
+        versions.dedup_by_key(|version| version.index());
+        Ok(versions)
     }
 
     /// Appends the selected items within `version`.

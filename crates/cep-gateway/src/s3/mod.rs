@@ -18,13 +18,20 @@ use listing::{BUCKET, XML_NAMESPACE};
 use query::Query;
 pub use signature::ACCESS_KEY_ID;
 
+/// Fails unless `request` is signed with `secret`.
+pub fn authenticate_request(request: &Request, secret: &Secret) -> Result<(), Rejection> {
+    signature::check_signature(request, &parse_query(request), secret, SystemTime::now())
+}
+
+fn parse_query(request: &Request) -> Query {
+    Query::parse(request.uri.query().unwrap_or_default())
+}
+
 pub async fn handle_request(
     objects: &ObjectReader,
     request: &Request,
-    secret: &Secret,
 ) -> Result<Response, Rejection> {
-    let query = Query::parse(request.uri.query().unwrap_or_default());
-    signature::check_signature(request, &query, secret, SystemTime::now())?;
+    let query = parse_query(request);
     check_method(request)?;
     let (namespace, path) = (&objects.namespace, decode_path(request.uri.path())?);
     let path = path.strip_prefix('/').unwrap_or_default();

@@ -114,6 +114,13 @@ pub fn check_signature(
             "the signature has expired, or X-Amz-Date is wrong",
         ));
     }
+    // The key of one day must not sign for another.
+    if scope.split('/').next() != claim.timestamp.split('T').next() {
+        return Err(deny(
+            "AuthorizationHeaderMalformed",
+            "the date of the credential's scope is not that of X-Amz-Date",
+        ));
+    }
     let first_key = hmac::Key::new(
         hmac::HMAC_SHA256,
         format!("AWS4{}", secret.as_str()).as_bytes(),
@@ -199,6 +206,10 @@ mod tests {
             Some("RequestTimeTooSkewed")
         );
         assert_eq!(check_url(("", ""), "0123456789abcdeF", 0), mismatch);
+        assert_eq!(
+            check_url(("%2F20270110", "%2F20270109"), SECRET, 0),
+            Some("AuthorizationHeaderMalformed")
+        );
         assert_eq!(check_url(("v1", "v2"), SECRET, 0), mismatch);
         assert_eq!(
             check_url(("Expires=60", "Expires=600"), SECRET, 0),

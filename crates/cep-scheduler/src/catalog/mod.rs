@@ -96,7 +96,7 @@ impl CatalogService {
             return Err(CallError::Invalid(message.to_owned()));
         };
         match (call, &*reply) {
-            (CatalogCall::RemovePaths { .. }, _) => return publication::check_path_removal(&reply),
+            (CatalogCall::RemovePaths { .. }, _) => return Self::check_path_removal(&reply),
             (CatalogCall::Seal { .. }, CatalogReply::Sealed(info)) => {
                 (self.raft.run_while_serving(self.wait_until_served(info))).await?;
             }

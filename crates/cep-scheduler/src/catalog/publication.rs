@@ -105,7 +105,17 @@ impl CatalogService {
             parent,
             publication: None,
         };
-        check_path_removal(&self.propose(command).await?)
+        Self::check_path_removal(&self.propose(command).await?)
+    }
+
+    /// Converts the `reply` of the command that removes paths to that of its call.
+    pub(super) fn check_path_removal(reply: &CatalogReply) -> Result<CatalogReply, CallError> {
+        match reply {
+            CatalogReply::Sealed(VersionInfo { name, .. }) => Err(CallError::Invalid(format!(
+                "version {name} is sealed, and its files cannot change; remove the paths in a new version"
+            ))),
+            _ => Ok(CatalogReply::Done),
+        }
     }
 
     pub(super) async fn poll_tasks(
@@ -277,14 +287,4 @@ fn check_replica_parent(
         }
     }
     Ok(())
-}
-
-/// Converts the `reply` of the command that removes paths to that of its call.
-pub(super) fn check_path_removal(reply: &CatalogReply) -> Result<CatalogReply, CallError> {
-    match reply {
-        CatalogReply::Sealed(VersionInfo { name, .. }) => Err(CallError::Invalid(format!(
-            "version {name} is sealed, and its files cannot change; remove the paths in a new version"
-        ))),
-        _ => Ok(CatalogReply::Done),
-    }
 }

@@ -18,6 +18,8 @@ impl CatalogService {
     ) -> Result<CatalogReply, CallError> {
         let sealed = self.find_sealed(|catalog| catalog.find_view(name)).await?;
         let mut resolution = sealed.resolve_paths(paths)?;
+        resolution.modified_at =
+            (self.raft).read(|state| state.get_modification_time(&resolution.version));
         if let Some(page) = &mut resolution.records {
             self.add_addresses(page);
         }
@@ -62,8 +64,15 @@ impl CatalogService {
         &self,
         after: Option<&VersionName>,
     ) -> Result<CatalogReply, CallError> {
-        let versions = self.read_linearizably(|catalog| catalog.list_versions(after));
-        versions.await.map(CatalogReply::Versions)
+        self.raft.wait_for_read_barrier().await?;
+        Ok(CatalogReply::Versions(self.raft.read(|state| {
+            let mut versions = state.catalog.list_versions(after);
+            for version in &mut versions {
+                version.modified_at =
+                    (version.sealed.as_ref()).and_then(|info| state.get_modification_time(info));
+            }
+            versions
+        })))
     }
 
     pub(super) async fn get_node_versions(

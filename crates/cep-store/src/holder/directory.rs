@@ -39,9 +39,10 @@ use crate::io_error::IoContext;
 use crate::ownership::{find_foreign_file, is_empty_file, starts_with_record};
 
 /// The entries that a node writes to, except those of its [`DirectoryLock`] and its cache.
-const RESERVED_NAMES: [&str; 11] = [
+const RESERVED_NAMES: [&str; 12] = [
     "authority",
     "cluster-epoch",
+    "cluster-epoch.mirror",
     "grants",
     "identity",
     "incoming",

@@ -21,7 +21,8 @@ const SECRET_VARIABLE: &str = "CEP_GATEWAY_SECRET";
 ///
 /// It runs in the foreground, and prints one JSON line when it serves: url, s3_endpoint,
 /// access_key_id and secret_access_key. A file is at URL/NAME@VERSION/path, and has the key
-/// NAME@VERSION/path in the bucket cep. The secret is random unless CEP_GATEWAY_SECRET is set.
+/// NAME@VERSION/path in the bucket cep. On a loopback address, only your own user can use that URL.
+/// The secret is random unless CEP_GATEWAY_SECRET is set.
 /// CEP_LISTEN and the other variables of `cep get` set its peer options.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,8 +67,12 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
     let listener = (TcpListener::bind(address).await)
         .with_context(|| format!("cannot listen on {address}"))?;
     let endpoint = format_endpoint(listener.local_addr()?, tls.is_some());
+    let token = match address.ip().to_canonical().is_loopback() {
+        true => secret.derive_local_token(),
+        false => secret.clone(),
+    };
     print_json(&json!({
-        "url": format!("{endpoint}/{}", secret.as_str()),
+        "url": format!("{endpoint}/{}", token.as_str()),
         "s3_endpoint": endpoint,
         "access_key_id": ACCESS_KEY_ID,
         "secret_access_key": secret.as_str(),

@@ -1,0 +1,44 @@
+# 132, 154 to 158, 196: the gateway made programs skip, delete or invent data
+
+**Found by** testers (models), most of them by recreating public reports against other tools.
+
+| Bug | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| 154 | `numpy.loadtxt` returned a part of the rows | An aborted response ended with FIN | The socket has a linger time of 0 until it ends cleanly. Setting that only at a failure would miss a killed gateway | `aborted_response_truncates_numpy_table.py`, `test_the_end_of_the_gateway_resets_a_response` |
+| 155 | GDAL read a 503 as fill values | It takes a file without a first byte for absent | Its requests wait, and are logged | `gdal_reads_lost_zarr_chunk_as_fill_values.py` |
+| 156 | `rclone sync` deleted files | `./NAME` gave 404 | Dot segments are resolved | `rclone_http_sync_deletes_files_with_colons.py` |
+| 157 | A listing ended early, or was empty | Only a prefix with a slash looked its version up, and absence gave no keys | The prefix and the previous page must name readable versions | `s3_listing_of_removed_version_ends_as_complete.py`, `test_a_listing_of_an_unsealed_or_removed_version_fails` |
+| 158 | `cp -u` skipped later versions | The time came from the digest | It is the time of the seal, made to increase | `later_version_has_earlier_modification_time.py` |
+| 132 | The secret was in command lines and in NetCDF `history` | The URL had it | The URL has a token for one user | `test_the_url_is_useless_to_another_user` |
+| 196 | "Too many open files" | Clients could take every descriptor | They get half | `gateway_connections_use_descriptors_of_holders.py` |
+| J10 | A day's key signed for any day | The scope's date was not compared | It is | `a_presigned_url_is_valid_only_unchanged_and_until_it_expires` |
+
+## GDAL
+
+The tester's mock showed that neither a status nor an abort makes GDAL fail before the first byte. One invented byte would, but the gateway never sends one.
+Waiting for every client would end the documented 503, so only GDAL waits. Release 3.6 sends no `User-Agent`, like the NetCDF library, so such a request waits only
+for a name like a chunk's. The tester's script ran until GDAL ended, which it now does only when the holder returns. Its replacement ends the outage, compares the
+values, and requires the report within 30 s.
+
+## Modification times
+
+| Option | Result |
+|---|---|
+| The time of the seal | Two seals in one second have one time, so `rsync` skips a changed file of equal length. That was worse than the bug |
+| The log index, in seconds from 2000 | It repeats after a restore, and `cp -u` without `-p` compares with the present |
+| The leader raises the seal's own time | `cep ls` would show the future, and two concurrent seals would race |
+| A separate time that the log raises above all earlier ones | Chosen. It runs ahead of the clock while the cluster seals more than once per second |
+
+Entries of format 5 do not fill that table, so its content does not depend on where a replica's old snapshot ends. Their versions use the time of the seal.
+
+## The secret
+
+`ncks` and `cdo` take their input only as an argument, so any URL is public on the host. Moving the secret to a `.netrc` would have needed a file for each
+library. The gateway instead asks the kernel for the owner of the client's socket, and the URL has a token that is valid only for its own user.
+
+## Open: `rclone --checksum`
+
+rclone compares MD5 hashes, and only lengths if a server has none. cep stores none, and cannot derive one from its own hashes. rclone reads an MD5 from the
+reply to the same `HEAD` with which it asks for the time, so the gateway would have to read every file whole for each sync, even one without `--checksum`. An ETag
+that only looks like an MD5 would fail rclone's check of every download. Neither was built. The manual says not to use that option, and
+`rclone_checksum_sync_skips_changed_file.py` is expected to fail.
