@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(super) struct GrantFile {
     directory: NodeDirectory,
     grants: Grants,
-    /// `None` while the file is unreadable. The lock is held during a write.
+    /// `None` while the file or its mirror is unreadable or outdated. The lock is held during a write.
     stored_table: Mutex<Option<GrantTable>>,
 }
 
@@ -27,7 +27,7 @@ impl GrantFile {
         match directory.read_grants() {
             Ok(table) => {
                 grants.add_stored(table.clone());
-                stored_table = Some(table);
+                stored_table = directory.has_stored_grants(&table).then_some(table);
             }
             Err(error) => tracing::warn!("serving only nodes until a leader answers: {error}"),
         }

@@ -154,3 +154,22 @@ fn change_has_only_the_new_grants_and_revocations() {
         create_list(&[("a", 2), ("c", 2), ("d", 2)])
     );
 }
+
+#[test]
+fn outdated_grant_replaces_no_field_with_an_equal_revision() {
+    let scheduler = create_endpoint(&create_authority(), Role::Scheduler, "a");
+    // Logs of format 5 have changed a list of publishers without a revision.
+    let (mut outdated, mut current) = (
+        create_grant("ocean", 0, "ann"),
+        create_grant("ocean", 0, "ann"),
+    );
+    outdated.rules.publishers = Some(["bob".to_owned()].into());
+    current.revisions.readers = 1;
+    let mut table = GrantTable::default();
+
+    for grant in [&outdated, &current, &outdated] {
+        table.insert_grant(scheduler.grants().sign_grant(grant.clone()));
+    }
+
+    assert_eq!(table.get_grant("ocean").unwrap().merged, current);
+}

@@ -151,12 +151,16 @@ impl GrantTable {
         known.is_none_or(|it| grant.revisions.has_later_field(&it.merged.revisions))
     }
 
-    /// Takes each field of `signed` unless the known one is later. Returns whether the table has changed.
+    /// Takes each later field of `signed`, and those with equal revisions unless it has an earlier one.
+    /// Returns whether the table has changed.
     pub fn insert_grant(&mut self, signed: SignedGrant) -> bool {
         let (previous, revisions) = (self.0.get(&signed.grant.dataset), signed.grant.revisions);
         let (mut merged, mut sources) = (signed.grant.clone(), Vec::new());
         if let Some(previous) = previous {
-            merged.merge_later_fields(&previous.merged);
+            if previous.merged.revisions.has_later_field(&revisions) {
+                merged.clone_from(&previous.merged);
+                merged.merge_later_fields(&signed.grant);
+            }
             let is_needed = |it: &&SignedGrant| it.grant.revisions.has_later_field(&revisions);
             sources.extend(previous.sources.iter().filter(is_needed).cloned());
         }

@@ -1,6 +1,8 @@
 //! The grants that a node has learned of, and the datasets to which they apply.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::Arc;
 
 use cep_layout::{VersionId, VersionName};
@@ -12,7 +14,8 @@ use serde::Deserialize;
 use super::index_file::{read_index, write_index};
 use super::{HolderError, HolderStore, NodeDirectory};
 
-const GRANTS_FILE: &str = "grants";
+/// The second is a copy, so that the loss of one file does not pass for a cluster without rules.
+const GRANTS_FILES: [&str; 2] = ["grants", "grants.mirror"];
 /// Starts the file, where its first layout has a revision.
 const LAYOUT_MARKER: GrantRevision = GrantRevision::MAX;
 
@@ -64,18 +67,34 @@ impl HolderStore {
 impl NodeDirectory {
     /// Returns the argument of [`Self::write_grants`], or an empty table if the node has never stored one.
     pub fn read_grants(&self) -> Result<GrantTable, HolderError> {
-        let path = self.root().join(GRANTS_FILE);
-        match read_index(&path) {
-            Ok((LAYOUT_MARKER, table)) => Ok(table),
-            Err(HolderError::Io(error)) if error.cause.kind() == std::io::ErrorKind::NotFound => {
-                Ok(GrantTable::default())
-            }
-            _ => read_index::<StoredGrantsV1>(&path).map(GrantTable::from),
+        let [path, mirror] = GRANTS_FILES.map(|name| self.root().join(name));
+        match read_table(&path) {
+            Ok(Some(table)) => Ok(table),
+            first => match read_table(&mirror) {
+                Ok(Some(table)) => Ok(table),
+                second => first.and(second).map(|_| GrantTable::default()),
+            },
         }
+    }
+
+    /// Returns whether both files have `table`, or it is empty.
+    pub fn has_stored_grants(&self, table: &GrantTable) -> bool {
+        let read = |name| read_table(&self.root().join(name)).map(Option::unwrap_or_default);
+        (GRANTS_FILES.into_iter()).all(|name| read(name).is_ok_and(|stored| stored == *table))
     }
 
     /// Durably stores `table`.
     pub fn write_grants(&self, table: &GrantTable) -> Result<(), HolderError> {
-        write_index(&self.root().join(GRANTS_FILE), &(LAYOUT_MARKER, table))
+        let write = |name| write_index(&self.root().join(name), &(LAYOUT_MARKER, table));
+        GRANTS_FILES.into_iter().try_for_each(write)
+    }
+}
+
+/// Returns `None` if there is no file at `path`.
+fn read_table(path: &Path) -> Result<Option<GrantTable>, HolderError> {
+    match read_index(path) {
+        Ok((LAYOUT_MARKER, table)) => Ok(Some(table)),
+        Err(HolderError::Io(error)) if error.cause.kind() == ErrorKind::NotFound => Ok(None),
+        _ => read_index::<StoredGrantsV1>(path).map(|stored| Some(stored.into())),
     }
 }

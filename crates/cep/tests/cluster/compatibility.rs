@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use cep_store::checksummed_record::{append_record, parse_record};
+use cep_store::holder::NodeDirectory;
 use rand::Rng;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -20,13 +21,18 @@ const ORIGINAL_ROOT: &str = "/tmp/cep-state-fixture";
 /// The datasets that are in the Raft snapshot, and only in the Raft log.
 const DATASETS: [&str; 2] = ["snapshot", "log"];
 
-fn start_archived_cluster(commit: &str) -> Cluster {
+fn extract_archive(commit: &str) -> TempDir {
     let root = TempDir::new().unwrap();
     let archive =
         Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/state-{commit}.tar.gz"));
     let mut command = Command::new("tar");
     command.arg("-xzf").arg(archive).current_dir(&root);
     Invocation::new(command).expect_success();
+    root
+}
+
+fn start_archived_cluster(commit: &str) -> Cluster {
+    let root = extract_archive(commit);
     let directory = root.path().join("cluster");
     replace_addresses(&directory);
     (0..)
@@ -387,6 +393,19 @@ fn appended_chains_keep_their_bytes_and_readers(commit: &str) {
     }
 }
 
+fn nodes_keep_their_stored_lists_of_readers(commit: &str) {
+    let root = extract_archive(commit);
+    let directory = NodeDirectory::new(root.path().join("cluster/node-0"));
+    let table = directory.read_grants().unwrap();
+    for name in DATASETS.map(|dataset| format!("{dataset}-run")) {
+        let rules = &table.get_grant(&name).unwrap().merged.rules;
+        let may_read = |user| rules.check_reader(&format!("{name}-{user}"), &name).is_ok();
+        assert_eq!(["reader", "outsider"].map(may_read), [true, false]);
+    }
+    directory.write_grants(&table).unwrap();
+    assert_eq!(directory.read_grants().unwrap(), table);
+}
+
 fn unfinished_updates_complete(commit: &str) {
     let cluster = start_archived_cluster(commit);
     for name in DATASETS.map(|dataset| format!("{dataset}-run")) {
@@ -440,6 +459,7 @@ test_releases!(
 test_releases!(
     [commit_9f269689]:
     appended_chains_keep_their_bytes_and_readers,
+    nodes_keep_their_stored_lists_of_readers,
     unfinished_updates_complete,
     copies_of_repair_are_served,
 );

@@ -236,7 +236,15 @@ async fn holder_protects_shared_bytes_also_after_a_restart_without_schedulers() 
     }
 
     drop(node);
-    cluster.write_file("cluster/node-0/grants", b"");
+    std::fs::remove_file(cluster.get_path("cluster/node-0/grants")).unwrap();
+    let node = start_node(&cluster, address);
+    public.wait_for_answer(&cluster, "eve", Answer::Bytes).await;
+    chain.assert_only_nodes(&cluster).await;
+
+    drop(node);
+    for name in ["grants", "grants.mirror"] {
+        cluster.write_file(&format!("cluster/node-0/{name}"), b"");
+    }
     let _node = start_node(&cluster, address);
     for target in [chain, public] {
         target.assert_only_nodes(&cluster).await;
