@@ -17,6 +17,7 @@ use crate::blackbox::service::Process;
 
 const STEP_COUNT: usize = 4;
 const STEP_BYTES: u64 = 400_000;
+const EDITED_FILE_BYTES: u64 = 3_000_000;
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -28,20 +29,22 @@ struct Mirror<'a> {
     versions: Vec<Files>,
     /// The version that the output had at the last check.
     installed: Option<usize>,
+    /// The most that an update may receive for each version.
+    max_step_bytes: u64,
+    /// Whether its updates use the agent of their host, if there is one.
+    may_use_agent: bool,
 }
 
 /// Updates are killed, their holder restarts, and newer versions appear meanwhile. The mirror must
 /// always have one whole version, never go back, and receive little more than the new bytes.
 pub fn follow_latest(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
-    let dataset = cluster.recorder.create_id("model");
-    let directory = cluster.directory.join(&dataset);
-    let mut mirror = Mirror {
-        cluster,
-        dataset,
-        output: directory.join("mirror"),
-        versions: Vec::new(),
-        installed: None,
-    };
+    follow_appends(cluster, rng)?;
+    follow_edits(cluster, rng)
+}
+
+fn follow_appends(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let mut mirror = Mirror::new(cluster, 2 * STEP_BYTES * 105 / 100, true);
+    let source = mirror.output.with_file_name("source");
     let (mut files, seed) = (Files::new(), rng.random());
     for step in 0..STEP_COUNT {
         let mut history = generate_content(seed, &(0..(step as u64 + 2) * STEP_BYTES));
@@ -53,36 +56,82 @@ pub fn follow_latest(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> 
             generate_content(rng.random(), &(0..STEP_BYTES)),
         );
         files.remove(&format!("step-{}", step.wrapping_sub(2)));
-        mirror.seal_files(&files, &directory.join("source"), rng.random_bool(0.5))?;
-        while rng.random_bool(0.6) {
-            mirror.kill_update(rng)?;
-        }
-        if step + 1 == STEP_COUNT || rng.random_bool(0.6) {
-            // The first run may complete an earlier version, which a killed run has begun.
-            if mirror.complete_update()? != step {
-                ensure!(
-                    mirror.complete_update()? == step,
-                    "{} is not the latest version",
-                    step
-                );
-            }
-        }
+        mirror.seal_files(&files, &source, rng.random_bool(0.5))?;
+        mirror.run_updates(rng, step + 1 == STEP_COUNT)?;
     }
     let _lock = cluster.scheduler_lock.lock();
     mirror.check_first_version()?;
-    for step in 0..STEP_COUNT {
-        let name = format!("{}@{step}", mirror.dataset);
-        retry_operation(OPERATION_TIMEOUT, || {
-            let mut command = cluster
-                .cli
-                .build_command("publisher", &["rm", &name, "--delete-pinned-copies"]);
-            run_with_statuses(&cluster.operator, &mut command, &[0, 2])
-        })?;
-    }
-    Ok(fs::remove_dir_all(directory)?)
+    mirror.remove_versions()
 }
 
-impl Mirror<'_> {
+/// A file changes at random offsets, so that its comparison takes several rounds of probes.
+fn follow_edits(cluster: &Cluster, rng: &mut StdRng) -> anyhow::Result<()> {
+    let mut mirror = Mirror::new(cluster, EDITED_FILE_BYTES, false);
+    let mut content = generate_content(rng.random(), &(0..EDITED_FILE_BYTES));
+    for step in 0..2 {
+        for _ in 0..rng.random_range(5..40) {
+            let length = 1 << rng.random_range(0..13);
+            let offset = rng.random_range(0..content.len() - length);
+            content[offset..][..length]
+                .iter_mut()
+                .for_each(|byte| *byte = byte.wrapping_add(1));
+        }
+        let files = [
+            ("grid".to_owned(), vec![1; 100]),
+            ("restart".to_owned(), content.clone()),
+        ];
+        let source = mirror.output.with_file_name(format!("source-{step}"));
+        mirror.seal_files(&files.into(), &source, rng.random_bool(0.5))?;
+        mirror.run_updates(rng, true)?;
+    }
+    let _lock = cluster.scheduler_lock.lock();
+    mirror.remove_versions()
+}
+
+impl<'a> Mirror<'a> {
+    fn new(cluster: &'a Cluster<'a>, max_step_bytes: u64, may_use_agent: bool) -> Self {
+        let dataset = cluster.recorder.create_id("model");
+        Self {
+            cluster,
+            output: cluster.directory.join(&dataset).join("mirror"),
+            dataset,
+            versions: Vec::new(),
+            installed: None,
+            max_step_bytes,
+            may_use_agent,
+        }
+    }
+
+    /// Kills some updates, and then may bring the mirror to the latest version.
+    fn run_updates(&mut self, rng: &mut StdRng, must_complete: bool) -> anyhow::Result<()> {
+        while rng.random_bool(0.6) {
+            self.kill_update(rng)?;
+        }
+        let step = self.versions.len() - 1;
+        // The first run may complete an earlier version, which a killed run has begun.
+        if (must_complete || rng.random_bool(0.6)) && self.complete_update()? != step {
+            ensure!(
+                self.complete_update()? == step,
+                "{step} is not the latest version"
+            );
+        }
+        Ok(())
+    }
+
+    fn remove_versions(&self) -> anyhow::Result<()> {
+        let cluster = self.cluster;
+        for step in 0..self.versions.len() {
+            let name = format!("{}@{step}", self.dataset);
+            retry_operation(OPERATION_TIMEOUT, || {
+                let mut command = cluster
+                    .cli
+                    .build_command("publisher", &["rm", &name, "--delete-pinned-copies"]);
+                run_with_statuses(&cluster.operator, &mut command, &[0, 2])
+            })?;
+        }
+        Ok(fs::remove_dir_all(cluster.directory.join(&self.dataset))?)
+    }
+
     /// Changes the files in `source` in place, and seals `files` as the next version.
     fn seal_files(&mut self, files: &Files, source: &Path, has_parent: bool) -> anyhow::Result<()> {
         let (cluster, holder) = (self.cluster, &self.cluster.lone_holder);
@@ -144,6 +193,9 @@ impl Mirror<'_> {
         let arguments = ["get", &alias, "--update", "--json", "--output"];
         let mut command = self.cluster.cli.build_command("reader", &arguments);
         command.arg(&self.output);
+        if !self.may_use_agent {
+            command.env("CEP_AGENT", "off");
+        }
         command
     }
 
@@ -175,11 +227,11 @@ impl Mirror<'_> {
             "the mirror has version {installed} after {summary}"
         );
         if let Some(earlier) = earlier {
-            let new_bytes = 2 * STEP_BYTES * (installed - earlier) as u64;
+            let max_bytes = self.max_step_bytes * (installed - earlier) as u64;
             let received_bytes = summary["received_bytes"].as_u64().unwrap_or(u64::MAX);
             ensure!(
-                received_bytes * 100 <= new_bytes * 105,
-                "the update from version {earlier} has {new_bytes} new bytes: {summary}"
+                received_bytes <= max_bytes,
+                "the update from version {earlier} has received more than {max_bytes} bytes: {summary}"
             );
         }
         Ok(installed)
