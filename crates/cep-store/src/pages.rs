@@ -1,11 +1,36 @@
-//! Advice to the kernel and the allocator about the pages of large buffers.
+//! The allocation of large buffers, and advice to the kernel and the allocator about their pages.
 
+use std::alloc::{Layout, alloc_zeroed};
 use std::io;
 use std::ops::Range;
 
 pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// From `linux/mman.h`; `libc` defines it only for glibc.
 pub(crate) const MADV_COLLAPSE: libc::c_int = 25;
+
+/// The process has reached a limit of its memory, such as `ulimit -v`.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot allocate {0} bytes of memory; read less at a time, or download to a file")]
+pub struct AllocationError(pub usize);
+
+/// Like `vec![0; length]`, which touches no new page, but fails instead of aborting the process.
+#[expect(
+    unsafe_code,
+    reason = "no stable safe call allocates zeroed memory and can fail"
+)]
+pub fn allocate_zeroed(length: usize) -> Result<Vec<u8>, AllocationError> {
+    if length == 0 {
+        return Ok(Vec::new());
+    }
+    let layout = Layout::array::<u8>(length).map_err(|_| AllocationError(length))?;
+    // SAFETY: the size is not zero.
+    let address = unsafe { alloc_zeroed(layout) };
+    if address.is_null() {
+        return Err(AllocationError(length));
+    }
+    // SAFETY: the global allocator has returned `length` initialized bytes with the layout of this vector.
+    Ok(unsafe { Vec::from_raw_parts(address, length, length) })
+}
 
 /// Backs the whole huge pages within `addresses` with such pages from their first use, if the kernel
 /// allows that. Faults in small pages take longer than receiving their bytes.

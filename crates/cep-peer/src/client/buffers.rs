@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use cep_store::pages::advise_huge_pages;
+use cep_store::pages::{AllocationError, advise_huge_pages, allocate_zeroed};
 use parking_lot::Mutex;
 
 /// The allocator reuses smaller buffers by itself.
@@ -20,17 +20,17 @@ struct CachedBuffer {
 
 impl BufferCache {
     /// Returns `length` bytes with any content.
-    pub fn take_buffer(&self, length: usize) -> Vec<u8> {
+    pub fn take_buffer(&self, length: usize) -> Result<Vec<u8>, AllocationError> {
         let mut spare = self.0.lock();
         // A result that the caller keeps must not hold much more memory than its length.
         if !(length..=2 * length).contains(&spare.capacity()) {
-            let bytes = vec![0; length];
+            let bytes = allocate_zeroed(length)?;
             advise_huge_pages(bytes.as_ptr_range());
-            return bytes;
+            return Ok(bytes);
         }
         let mut bytes = std::mem::take(&mut *spare);
         bytes.resize(length, 0);
-        bytes
+        Ok(bytes)
     }
 
     pub fn share_buffer(&self, bytes: Vec<u8>) -> Bytes {
@@ -67,9 +67,9 @@ mod tests {
     fn a_buffer_is_reused_after_its_last_reader_and_only_for_a_similar_length() {
         let (cache, length) = (BufferCache::default(), 4 * MIN_REUSED_BYTES);
         let result = cache.share_buffer(vec![7; length]);
-        assert_eq!(cache.take_buffer(length)[0], 0);
+        assert_eq!(cache.take_buffer(length).unwrap()[0], 0);
         drop(result);
-        assert_eq!(cache.take_buffer(length / 4)[0], 0);
-        assert_eq!(cache.take_buffer(length - 1), vec![7; length - 1]);
+        assert_eq!(cache.take_buffer(length / 4).unwrap()[0], 0);
+        assert_eq!(cache.take_buffer(length - 1).unwrap(), vec![7; length - 1]);
     }
 }

@@ -100,7 +100,9 @@ impl<'a> DirectFetch<'a> {
         Some(Self {
             files,
             buffer_cache,
-            buffers: Vec::from_iter(lengths.map(|length| buffer_cache.take_buffer(length))),
+            buffers: lengths
+                .map(|length| buffer_cache.take_buffer(length).ok())
+                .collect::<Option<_>>()?,
             outcomes: vec![None; blocks.len()],
             blocks,
         })

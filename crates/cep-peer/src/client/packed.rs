@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cep_layout::{Extent, Pattern};
 use cep_session::Error;
+use cep_store::pages::AllocationError;
 
 use super::locations::Location;
 
@@ -56,19 +57,24 @@ pub(super) fn find_file_index(files: &[FileSelection], read: &LocatedRead) -> us
 }
 
 /// Returns the bytes of `subset`, given that `packed` has those of `extent` in ascending order.
-pub(super) fn extract_bytes(extent: &Extent, packed: &Bytes, subset: &Extent) -> Bytes {
+pub(super) fn extract_bytes(
+    extent: &Extent,
+    packed: &Bytes,
+    subset: &Extent,
+) -> Result<Bytes, Error> {
     let (bounds, length) = (subset.bounds(), subset.byte_count() as usize);
     let get_position = |offset| extent.count_bytes_before(offset) as usize;
     let span = get_position(bounds.start)..get_position(bounds.end);
     if span.len() == length {
-        return packed.slice(span);
+        return Ok(packed.slice(span));
     }
-    let mut bytes = Vec::with_capacity(length);
+    let mut bytes = Vec::new();
+    (bytes.try_reserve_exact(length)).map_err(|_| Error::invalid(AllocationError(length)))?;
     for run in subset.iter_runs(bounds) {
         let length = (run.end - run.start) as usize;
         bytes.extend_from_slice(&packed[get_position(run.start)..][..length]);
     }
-    bytes.into()
+    Ok(bytes.into())
 }
 
 #[cfg(test)]
@@ -84,7 +90,7 @@ mod tests {
         // Each byte has the value of its offset.
         let extent = build_extent(10, 3, 10);
         let packed = Bytes::from_static(&[10, 11, 12, 20, 21, 22, 30, 31, 32]);
-        let extract = |subset: Extent| extract_bytes(&extent, &packed, &subset);
+        let extract = |subset: Extent| extract_bytes(&extent, &packed, &subset).unwrap();
         assert_eq!(extract(extent.clone()), packed);
         assert_eq!(extract((21..23).into())[..], [21, 22]);
         assert_eq!(extract(build_extent(11, 1, 10))[..], [11, 21, 31]);

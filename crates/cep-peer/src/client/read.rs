@@ -21,7 +21,7 @@ use crate::transfer::PriorWait;
 /// The limit of the time of a lookup that counts toward the deadlines of the scheduled request. It
 /// leaves time to connect after a lookup that was slow because of its size.
 const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(19);
-/// The limit of the bytes of one batch: this machine's memory. A failed allocation would abort.
+/// The limit of the bytes of one batch: this machine's memory. The kernel may grant more, and then kill the process.
 static MAX_BATCH_BYTES: LazyLock<u64> = LazyLock::new(|| {
     let system = rustix::system::sysinfo();
     system.totalram.saturating_mul(system.mem_unit.into())
@@ -233,7 +233,8 @@ pub(super) fn take_received(
         if is_missing {
             pending.failed_segments = file.list_failed_segments(&pending.read);
         } else {
-            results[pending.index] = Ok(extract_bytes(selected, &file.packed, extent));
+            results[pending.index] =
+                extract_bytes(selected, &file.packed, extent).map_err(Into::into);
             byte_count += extent.byte_count();
         }
         is_missing

@@ -212,7 +212,10 @@ impl ScheduledReader {
             while let Ok(permit) = sender.reserve().await
                 && let Some(block) = reader.read_block().await?
             {
-                let results = splitter.split_block(&block).into_iter();
+                let results = splitter
+                    .split_block(&block)
+                    .map_err(Error::invalid)?
+                    .into_iter();
                 let results = Vec::from_iter(results.map(|(index, bytes)| (index, Ok(bytes))));
                 if !results.is_empty() {
                     permit.send(results);
@@ -333,7 +336,7 @@ fn find_result(
 ) -> Option<Result<Bytes, ClientError>> {
     let find_partial = || partial?.find_result(read);
     match outcome {
-        Some(Ok(delivery)) => Some(Ok(delivery.extract(read))),
+        Some(Ok(delivery)) => Some(delivery.extract(read).map_err(Into::into)),
         Some(Err(error)) => find_partial().or_else(|| Some(Err(error.clone()))),
         None => find_partial(),
     }
@@ -474,7 +477,7 @@ impl Delivery {
         Ok(Self { files, packed })
     }
 
-    fn extract(&self, read: &LocatedRead) -> Bytes {
+    fn extract(&self, read: &LocatedRead) -> Result<Bytes, Error> {
         let index = find_file_index(&self.files, read);
         extract_bytes(&self.files[index].extent, &self.packed[index], &read.extent)
     }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use bytes::Bytes;
+use cep_store::pages::AllocationError;
 
 use super::packed::{FileSelection, LocatedRead, find_file_index};
 
@@ -65,15 +66,16 @@ impl StreamSplitter {
     }
 
     /// Consumes the next `block` of the stream, and returns the results that it completes.
-    pub fn split_block(&mut self, block: &[u8]) -> Vec<(usize, Bytes)> {
+    pub fn split_block(&mut self, block: &[u8]) -> Result<Vec<(usize, Bytes)>, AllocationError> {
         let (start, end) = (self.cursor, self.cursor + block.len() as u64);
         self.cursor = end;
         while let Some(mut read) = self.unstarted.pop_if(|read| read.span.start < end) {
-            read.bytes
-                .reserve_exact(match read.extent.byte_count() as usize {
-                    MIN_LARGE_RESULT_BYTES..MIN_MAPPED_BYTES => MIN_MAPPED_BYTES,
-                    byte_count => byte_count,
-                });
+            let byte_count = read.extent.byte_count() as usize;
+            let capacity = match byte_count {
+                MIN_LARGE_RESULT_BYTES..MIN_MAPPED_BYTES => MIN_MAPPED_BYTES,
+                _ => byte_count,
+            };
+            (read.bytes.try_reserve_exact(capacity)).map_err(|_| AllocationError(capacity))?;
             self.started.push(read);
         }
         let clip_offset = |offset: u64| (offset.clamp(start, end) - start) as usize;
@@ -95,8 +97,8 @@ impl StreamSplitter {
             }
         }
         let complete = self.started.extract_if(.., |read| read.span.end <= end);
-        complete
-            .map(|read| (read.index, read.bytes.into()))
-            .collect()
+        Ok(Vec::from_iter(
+            complete.map(|read| (read.index, read.bytes.into())),
+        ))
     }
 }

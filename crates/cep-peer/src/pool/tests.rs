@@ -413,7 +413,7 @@ async fn stopped_receiver_outlasts_its_next_check() {
     let (layout, fixture) = (Arc::new(layout.unwrap()), Fixture::new().await);
     let (receiver, _events) = Receiver::new(
         layout.clone(),
-        Arc::new(WorkerStore::in_memory(layout)),
+        Arc::new(WorkerStore::in_memory(layout).unwrap()),
         fixture.pool.clone(),
         Handle::current(),
         None,

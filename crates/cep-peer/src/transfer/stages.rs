@@ -146,7 +146,7 @@ impl StageContext {
                 self.memory.available_permits()
             ))
         })?;
-        let store = Arc::new(WorkerStore::in_memory(query.layout.clone()));
+        let store = Arc::new(WorkerStore::in_memory(query.layout.clone())?);
         let receiver = Receiver::new(
             query.layout.clone(),
             store,

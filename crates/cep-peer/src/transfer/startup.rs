@@ -284,7 +284,7 @@ async fn open_store(
     } = &request.destination
     else {
         let query = resolve_query(None).await?;
-        let store = WorkerStore::in_memory(query.layout.clone());
+        let store = WorkerStore::in_memory(query.layout.clone())?;
         return Ok(Opened::Store(query, Arc::new(store)));
     };
     if *update && (*overwrite || *allow_partial) {

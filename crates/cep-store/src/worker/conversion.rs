@@ -76,7 +76,7 @@ impl OutputLock {
     ) -> Result<(), StoreError> {
         let (paths, stored) = (&self.paths, self.get_open_request());
         paths.cancellation.check_active()?;
-        let source = WorkerStore::open_read_only(paths, stored, Payload::in_memory(0))?;
+        let source = WorkerStore::open_read_only(paths, stored, Payload::in_memory(0)?)?;
         let [request_path, journal_path] = paths.get_converted_paths();
         // Only the replacement of a file is durable.
         write_file(&request_path, &[]).context("write", &request_path)?;

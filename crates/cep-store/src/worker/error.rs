@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use cep_proof::ProofError;
 
 use crate::IoError;
+use crate::pages::AllocationError;
 
 /// Users expect a merge, so each message that suggests `--overwrite` for an output says otherwise.
 const OVERWRITE_ADVICE: &str =
@@ -69,6 +70,8 @@ pub enum StoreError {
     Locked { path: PathBuf },
     #[error(transparent)]
     Io(#[from] IoError),
+    #[error(transparent)]
+    Allocation(#[from] AllocationError),
     #[error(
         "cannot read the received data in {path:?}: {cause}; run again, or if the error is permanent, \
          create the empty file {marker_path:?} to fetch the unreadable blocks again"
@@ -120,6 +123,7 @@ impl StoreError {
             | Self::OutputModified { .. }
             | Self::NoState { .. }
             | Self::FormatVersion { .. }
+            | Self::Allocation(_)
             | Self::Unsupported(_) => StoreErrorKind::Invalid,
             Self::Locked { .. } => StoreErrorKind::Locked,
             Self::Io(_)

@@ -4,6 +4,7 @@ use cep_layout::{Extent, FileId};
 use cep_proof::get_leaf_bytes;
 
 use super::WorkerStore;
+use crate::pages::allocate_zeroed;
 
 impl WorkerStore {
     /// Returns the bytes of `extent` in `file` in ascending order, if all of them are requested,
@@ -12,7 +13,7 @@ impl WorkerStore {
         if self.count_held_bytes(file, extent)? != extent.byte_count() {
             return None;
         }
-        let mut bytes = vec![0; extent.byte_count() as usize];
+        let mut bytes = allocate_zeroed(extent.byte_count() as usize).ok()?;
         let mut position = 0;
         for run in extent.iter_runs(extent.bounds()) {
             let buffer = &mut bytes[position..][..(run.end - run.start) as usize];

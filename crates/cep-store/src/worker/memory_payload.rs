@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 
 use super::write_hints::populate_pages;
-use crate::pages::{HUGE_PAGE_BYTES, advise_huge_pages};
+use crate::pages::{AllocationError, HUGE_PAGE_BYTES, advise_huge_pages, allocate_zeroed};
 
 pub(super) struct MemoryPayload {
     bytes: Box<[UnsafeCell<u8>]>,
@@ -27,14 +27,14 @@ pub struct SharedBytes(Arc<MemoryPayload>);
 
 #[expect(unsafe_code, reason = "one allocation has several locks")]
 impl MemoryPayload {
-    pub fn new(length: usize) -> Self {
-        let bytes = vec![0_u8; length].into_boxed_slice();
+    pub fn new(length: usize) -> Result<Self, AllocationError> {
+        let bytes = allocate_zeroed(length)?.into_boxed_slice();
         advise_huge_pages(bytes.as_ptr_range());
-        Self {
+        Ok(Self {
             // SAFETY: `UnsafeCell<u8>` has the layout of `u8`.
             bytes: unsafe { Box::from_raw(Box::into_raw(bytes) as *mut [UnsafeCell<u8>]) },
             locks: Box::from_iter((0..length / HUGE_PAGE_BYTES + 2).map(|_| RwLock::new(false))),
-        }
+        })
     }
 
     /// Writes verified bytes. Shared bytes are complete, so they already equal `data`.
@@ -108,7 +108,10 @@ mod tests {
     fn concurrent_writes_across_pages_are_read_back_and_shared_bytes_never_change() {
         let expected =
             Vec::from_iter((0..3 * HUGE_PAGE_BYTES + 5).map(|index| (index % 251) as u8));
-        let (payload, chunk_bytes) = (&Arc::new(MemoryPayload::new(expected.len())), 700_001);
+        let (payload, chunk_bytes) = (
+            &Arc::new(MemoryPayload::new(expected.len()).unwrap()),
+            700_001,
+        );
         std::thread::scope(|scope| {
             for (index, chunk) in expected.chunks(chunk_bytes).enumerate() {
                 scope.spawn(move || payload.write(index * chunk_bytes, chunk));

@@ -167,12 +167,12 @@ impl WorkerStore {
     }
 
     /// Returns a store that packs the requested bytes in memory. The caller bounds their number.
-    pub fn in_memory(layout: Arc<RequestLayout>) -> Self {
-        let payload = Payload::in_memory(layout.requested_bytes());
-        Self {
+    pub fn in_memory(layout: Arc<RequestLayout>) -> Result<Self, StoreError> {
+        let payload = Payload::in_memory(layout.requested_bytes())?;
+        Ok(Self {
             request_id: RequestId(rand::random()),
             ..Self::new(layout, payload, Journal::in_memory())
-        }
+        })
     }
 
     /// Returns the packed bytes of a complete store in memory, which keeps relaying them.

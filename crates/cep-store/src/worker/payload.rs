@@ -28,8 +28,8 @@ pub(super) enum Payload {
 }
 
 impl Payload {
-    pub fn in_memory(length: u64) -> Self {
-        Self::Memory(Arc::new(MemoryPayload::new(length as usize)))
+    pub fn in_memory(length: u64) -> Result<Self, StoreError> {
+        Ok(Self::Memory(Arc::new(MemoryPayload::new(length as usize)?)))
     }
 
     /// Opens or creates the payload at `path`, and removes from it whatever cannot belong to

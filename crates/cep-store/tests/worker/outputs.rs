@@ -56,7 +56,7 @@ fn tree_resumes_drops_stray_files_and_relays_after_the_rename() {
     assert_eq!(complete(&store, &version), (30_001, 20_009));
     assert_tree_is_complete(&version, &output);
     assert_eq!(
-        pull_missing(&WorkerStore::in_memory(layout), &store),
+        pull_missing(&WorkerStore::in_memory(layout).unwrap(), &store),
         50_010
     );
 }

@@ -35,7 +35,7 @@ fn workers_with_different_selections_relay_whatever_they_hold() {
             .collect();
         let stores: Vec<_> = selections
             .iter()
-            .map(|offsets| WorkerStore::in_memory(version.select(Some(offsets))))
+            .map(|offsets| WorkerStore::in_memory(version.select(Some(offsets))).unwrap())
             .collect();
         for _ in 0..80 {
             let (store, segment) = (
@@ -95,7 +95,7 @@ fn concurrent_writers_complete_one_output() {
 #[test]
 fn repeated_block_counts_once() {
     let version = Version::generate_file(1);
-    let store = WorkerStore::in_memory(version.select(None));
+    let store = WorkerStore::in_memory(version.select(None)).unwrap();
     pull_block(&store, &version, 0, (0..10).into()).unwrap();
     pull_block(&store, &version, 0, (5..20).into()).unwrap();
     assert_eq!(store.get_held_bytes(), 20 * 256);
@@ -104,7 +104,7 @@ fn repeated_block_counts_once() {
 
 #[test]
 fn block_of_other_content_is_not_stored() {
-    let store = WorkerStore::in_memory(Version::generate_file(1).select(None));
+    let store = WorkerStore::in_memory(Version::generate_file(1).select(None)).unwrap();
     let result = pull_block(&store, &Version::generate_file(2), 0, (0..10).into());
     assert!(matches!(
         result,
@@ -116,7 +116,7 @@ fn block_of_other_content_is_not_stored() {
 #[test]
 fn relay_serves_no_other_version_or_segment() {
     let version = Version::generate_file(1);
-    let store = WorkerStore::in_memory(version.select(None));
+    let store = WorkerStore::in_memory(version.select(None)).unwrap();
     pull_missing(&store, &version);
     for (version, segment) in [(VersionId(8), 0), (VERSION_ID, 2)] {
         let (leaves, anchors) = ((0..1).into(), Anchors::root());
@@ -140,7 +140,7 @@ fn relay_with_a_flipped_byte_retires_and_refetches_one_group() {
         bytes[20_000] ^= 1;
     });
 
-    let receiver = WorkerStore::in_memory(version.select(None));
+    let receiver = WorkerStore::in_memory(version.select(None)).unwrap();
     let result = pull_block(&receiver, &relay, 0, (0..200).into());
     assert!(matches!(result, Err(WriteError::Proof(_))));
     // The first block of 100 leaves has a part of the damaged group.

@@ -69,7 +69,7 @@ fn durable_bytes_are_not_fetched_again() {
 fn recorded_blocks_are_relayed_only_after_verification() {
     let run = Interrupted::new();
     let store = run.open();
-    let receiver = WorkerStore::in_memory(run.version.select(None));
+    let receiver = WorkerStore::in_memory(run.version.select(None)).unwrap();
     assert_eq!(pull_missing(&receiver, &store), 0);
     // New blocks may arrive before the old ones are verified.
     let received_bytes = pull_segment(&store, &run.version, 1);
@@ -138,7 +138,7 @@ fn fuzzed_records_with_valid_checksums_never_yield_wrong_bytes() {
         fs::write(path, journal).unwrap();
         let store = run.open();
         resume(&store);
-        let receiver = WorkerStore::in_memory(store.layout().clone());
+        let receiver = WorkerStore::in_memory(store.layout().clone()).unwrap();
         assert_eq!(pull_missing(&receiver, &store), store.get_held_bytes());
         drop(store);
         run.complete();

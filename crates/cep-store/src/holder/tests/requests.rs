@@ -45,7 +45,7 @@ fn holder_and_relay_answer_any_request_with_a_payload_of_its_shape() {
         sealed.files,
         sealed.segments.clone(),
     );
-    let relay = WorkerStore::in_memory(Arc::new(layout.unwrap()));
+    let relay = WorkerStore::in_memory(Arc::new(layout.unwrap())).unwrap();
     let mut random = StdRng::seed_from_u64(3);
 
     for _ in 0..3_000 {
