@@ -11,7 +11,8 @@ was final, and so was the task's switch to its own scheduler connections. At the
 
 - A task leaves only once a range has stayed unsupported for 6 s, and it returns after any departure. See [the design](../agent-handover.md).
 - Whatever needs a client's own scheduler connections holds a `DirectLinkGuard`. Without one, the client returns to its agent's connection within 8 s.
-- Nodes, agents and `cep status` ask for the service `priority-session`. At the limit, such a connection takes the slot of the newest other one.
+- Nodes, agents and `cep status` ask for the service `priority-session`. At the limit, 16 such connections use spare descriptors, and each further one takes the slot of the newest task.
+  Evicting from the first one on failed `node_waits_at_connection_limit.py`: the node displaced the very worker that was waiting for it.
   A reserve of slots would have lowered the limit for tasks, and any fixed size is too small for some cluster. Since the service is in the TLS hello,
   a refused task no longer costs a handshake.
 

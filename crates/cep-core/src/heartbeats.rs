@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cep_layout::{NodeId, VersionId};
+use cep_layout::{NodeId, RangeSet, VersionId};
+use cep_messages::absence_filter::{AbsenceFilter, unite_segment_ids};
 use cep_messages::liveness::{
     ForwardedList, LateNode, LivenessQuery, LivenessReply, MAX_FORWARDED_RUN_COUNT,
     NODE_HEARTBEAT_INTERVAL, NodeHeartbeat,
@@ -34,6 +35,8 @@ const MAX_REPLY_RUN_COUNT: usize = MAX_FORWARDED_RUN_COUNT;
 #[derive(Default)]
 struct NeededList {
     needed_at: Duration,
+    /// The segments that they have needed, or `None` for all.
+    segment_ids: Option<RangeSet>,
     requested_at: Option<Duration>,
     list: Option<ForwardedList>,
 }
@@ -87,18 +90,32 @@ impl HeartbeatTable {
     }
 
     /// Records the [`LivenessQuery::needed_lists`] of a receiver.
-    pub fn handle_needed_lists(&mut self, now: Duration, keys: &[(NodeId, VersionId)]) {
-        for (node, version) in keys {
+    pub fn handle_needed_lists(
+        &mut self,
+        now: Duration,
+        keys: &[(NodeId, VersionId, AbsenceFilter)],
+    ) {
+        for (node, version, filter) in keys {
             if let Some(Entry { lists, .. }) = self.entries.get_mut(node)
                 && (lists.len() < MAX_LIST_COUNT || lists.contains_key(version))
             {
-                lists.entry(*version).or_default().needed_at = now;
+                let needed = lists.entry(*version).or_insert_with(|| NeededList {
+                    segment_ids: Some(RangeSet::new()),
+                    ..NeededList::default()
+                });
+                let ids = needed.segment_ids.as_ref().zip(filter.segment_ids.as_ref());
+                needed.segment_ids = ids.map(|(old, new)| unite_segment_ids(old, new));
+                needed.needed_at = now;
             }
         }
     }
 
     /// Returns the versions whose lists `node` is to send: those needed since their last request.
-    pub fn take_list_requests(&mut self, now: Duration, node: NodeId) -> Vec<VersionId> {
+    pub fn take_list_requests(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+    ) -> Vec<(VersionId, AbsenceFilter)> {
         let Some(Entry { lists, .. }) = self.entries.get_mut(&node) else {
             return Vec::new();
         };
@@ -108,7 +125,11 @@ impl HeartbeatTable {
             .filter(|(_, needed)| needed.requested_at < Some(needed.needed_at));
         let take_request = |(&version, needed): (_, &mut NeededList)| {
             needed.requested_at = Some(now);
-            version
+            let filter = AbsenceFilter {
+                segment_ids: needed.segment_ids.clone(),
+                known_digest: needed.list.as_ref().and_then(|list| list.absences.digest),
+            };
+            (version, filter)
         };
         due.map(take_request).collect()
     }
@@ -120,18 +141,32 @@ impl HeartbeatTable {
             && Some(list.requested_at) <= needed.requested_at
             && list.absences.count_runs() <= MAX_FORWARDED_RUN_COUNT
         {
-            needed.list = Some(list);
+            if !list.absences.is_unchanged {
+                needed.list = Some(list);
+            } else if let Some(known) = &mut needed.list
+                && known.absences.accepts_answer(&list.absences)
+            {
+                known.requested_at = list.requested_at;
+                known.absences.revision = list.absences.revision;
+            }
         }
     }
 
     /// Returns the `needed_lists` of `query` that have the revision of their node's last heartbeat.
     fn collect_lists(&self, now: Duration, query: &LivenessQuery) -> Vec<(NodeId, ForwardedList)> {
-        let find_list = |&(node, version)| {
+        let find_list = |&(node, version, ref filter): &(_, _, AbsenceFilter)| {
             let entry = self.entries.get(&node)?;
-            let mut list = entry.lists.get(&version)?.list.clone()?;
-            let age = now.saturating_sub(list.requested_at);
-            list.requested_at = query.sent_at.checked_sub(age)?;
-            (list.absences.revision == entry.absence_revision).then_some((node, list))
+            let known = entry.lists.get(&version)?.list.as_ref()?;
+            (known.absences.revision == entry.absence_revision
+                && known.absences.describes(filter.segment_ids.as_ref()))
+            .then_some(())?;
+            let list = ForwardedList {
+                version,
+                requested_at: (query.sent_at)
+                    .checked_sub(now.saturating_sub(known.requested_at))?,
+                absences: filter.select_entries(&known.absences),
+            };
+            Some((node, list))
         };
         let (lists, mut run_count) = (query.needed_lists.iter().filter_map(find_list), 0);
         let lists = lists.take_while(|(_, list)| {
@@ -284,17 +319,20 @@ mod tests {
         let (mut table, node, version) = (create_table(), NodeId(1), VersionId(5));
         let query = LivenessQuery {
             sent_at: seconds(100),
-            needed_lists: vec![(node, version)],
+            needed_lists: vec![(node, version, AbsenceFilter::default())],
             ..create_query()
         };
         let create_list = |time_s| ForwardedList {
             version,
             requested_at: seconds(time_s),
-            absences: Default::default(),
+            absences: AbsenceFilter::default().select_entries(&Default::default()),
         };
         table.handle_heartbeat(seconds(10), create_heartbeat(1, 10));
         table.handle_needed_lists(seconds(10), &query.needed_lists);
-        assert_eq!(table.take_list_requests(seconds(11), node), [version]);
+        assert_eq!(
+            table.take_list_requests(seconds(11), node),
+            [(version, AbsenceFilter::default())]
+        );
         assert_eq!(table.take_list_requests(seconds(12), node), []);
 
         table.handle_list(node, create_list(11));
@@ -309,6 +347,52 @@ mod tests {
         };
         table.handle_heartbeat(seconds(13), heartbeat);
         assert_eq!(table.answer_query(seconds(13), &query).lists, []);
+    }
+
+    #[test]
+    fn receiver_gets_only_its_segments_of_a_list_and_only_once() {
+        let (mut table, node, version) = (create_table(), NodeId(1), VersionId(5));
+        let ids = (0..12_000).map(|index| 2 * index..2 * index + 1);
+        let holder_list = cep_messages::pull::Absences {
+            segments: [(cep_messages::pull::Absence::NotHeld, ids.collect())].into(),
+            ..Default::default()
+        };
+        table.handle_heartbeat(seconds(10), create_heartbeat(1, 10));
+        let mut known_digest = None;
+        for (time_s, ids, expected_counts) in
+            [(11, 0..4, [2, 2]), (12, 0..4, [0, 0]), (13, 8..9, [3, 1])]
+        {
+            let (now, segment_ids) = (seconds(time_s), Some(ids.into()));
+            let query = LivenessQuery {
+                sent_at: now,
+                needed_lists: vec![(
+                    node,
+                    version,
+                    AbsenceFilter {
+                        segment_ids,
+                        known_digest,
+                    },
+                )],
+                ..create_query()
+            };
+            table.handle_needed_lists(now, &query.needed_lists);
+            let absences = table.take_list_requests(now, node)[0]
+                .1
+                .select_entries(&holder_list);
+            let sent_count = absences.count_runs();
+            table.handle_list(
+                node,
+                ForwardedList {
+                    version,
+                    requested_at: now,
+                    absences,
+                },
+            );
+            let (_, answer) = &table.answer_query(now, &query).lists[0];
+            assert_eq!([sent_count, answer.absences.count_runs()], expected_counts);
+            assert_eq!(answer.requested_at, now);
+            known_digest = answer.absences.digest;
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Wire and log messages.
 
+pub mod absence_filter;
 pub mod access;
 pub mod admin;
 pub mod cache;

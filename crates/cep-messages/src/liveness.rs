@@ -5,6 +5,7 @@ use std::time::Duration;
 use cep_layout::{NodeId, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::absence_filter::AbsenceFilter;
 use crate::pull::Absences;
 
 /// The interval of a holder's heartbeats.
@@ -45,7 +46,7 @@ pub struct LivenessQuery {
     /// Whether the receiver lacks a leader, or a holder that the leader's list of lost cells may count.
     pub needs_revisions: bool,
     /// The lists of absences that the receiver cannot fetch itself. A later reply has them.
-    pub needed_lists: Vec<(NodeId, VersionId)>,
+    pub needed_lists: Vec<(NodeId, VersionId, AbsenceFilter)>,
 }
 
 /// From a replica to a receiver. Ages are measured after `sent_at`, so a delay of the query or of

@@ -11,6 +11,7 @@ use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
+use crate::absence_filter::AbsenceFilter;
 use crate::access::GrantList;
 use crate::cache::Site;
 use crate::dispatch::Rank;
@@ -112,6 +113,11 @@ pub struct Absences {
     pub segments: BTreeMap<Absence, RangeSet>,
     /// The unserved leaves of other segments.
     pub leaves: Vec<(SegmentId, Absence, RangeSet)>,
+    /// The segments that an [`AbsenceFilter`] has selected, and a hash of them and their entries.
+    pub segment_ids: Option<RangeSet>,
+    pub digest: Option<u64>,
+    /// Whether the entries are omitted, because the recipient has those of `digest`.
+    pub is_unchanged: bool,
 }
 
 impl Absences {
@@ -204,6 +210,7 @@ pub enum ToSource {
     ListHoldings {
         version: VersionId,
         node: Option<NodeId>,
+        filter: AbsenceFilter,
     },
     /// The payload of `block` failed verification, so the source should check its own copy.
     /// It then closes the connection.

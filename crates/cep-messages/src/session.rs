@@ -13,6 +13,7 @@ use std::time::Duration;
 use cep_layout::{Location, NodeId, PeerId, RequestId, Selection, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::absence_filter::AbsenceFilter;
 use crate::access::GrantList;
 use crate::admin::{AdminCall, AdminReply};
 use crate::cache::{CacheCommand, CacheReport};
@@ -92,6 +93,7 @@ pub enum FromScheduler {
     ListAbsences {
         version: VersionId,
         requested_at: Duration,
+        filter: AbsenceFilter,
     },
     /// The revocations that the replica knows, and that are new on this connection.
     Revocations(Revocations),

@@ -31,6 +31,7 @@ pub async fn fetch_absences(
         let query = ToSource::ListHoldings {
             version,
             node: Some(node),
+            filter: Default::default(),
         };
         connection.writer.send(&query).await.ok()?;
         match connection.reader.read_with_payload().await.ok()? {

@@ -31,11 +31,11 @@ const MAX_CONNECTIONS: u64 = 131_072;
 const RESERVED_DESCRIPTORS: u64 = 192;
 /// Connections beyond the limit, which are served only if they belong to a replica or have priority.
 const OVERFLOW_CONNECTIONS: usize = 64;
-/// Those with priority, during their handshake and while no other connection can be closed for them.
+/// Those with priority, during their handshake and until they have a regular slot.
 const PRIORITY_OVERFLOW_CONNECTIONS: usize = OVERFLOW_CONNECTIONS / 2;
 /// How long an overflow connection may take to name its service, and for its handshake.
 const OVERFLOW_TIMEOUT: Duration = Duration::from_millis(500);
-/// The interval at which such a connection looks for a slot.
+/// The interval at which such a connection looks for one to close.
 const SLOT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 /// The pause after a failed `accept`.
@@ -196,14 +196,19 @@ impl Router {
         self.evictable.lock().slots.remove(&id);
     }
 
-    /// Returns a free slot, or that of the newest connection without priority.
+    /// Returns a free slot. While half of the overflow slots with priority are in use, that may be the slot
+    /// of the newest connection without priority.
     async fn take_slot(&self) -> OwnedSemaphorePermit {
+        let mut free_slot = std::pin::pin!(self.slots.clone().acquire_owned());
         loop {
-            let evict = || Some(self.evictable.lock().slots.pop_last()?.1.0);
-            if let Some(slot) = self.slots.clone().try_acquire_owned().ok().or_else(evict) {
+            if self.priority_overflow_slots.available_permits() < PRIORITY_OVERFLOW_CONNECTIONS / 2
+                && let Some((_, (slot, _))) = self.evictable.lock().slots.pop_last()
+            {
                 return slot;
             }
-            tokio::time::sleep(SLOT_RETRY_INTERVAL).await;
+            if let Ok(Ok(slot)) = tokio::time::timeout(SLOT_RETRY_INTERVAL, &mut free_slot).await {
+                return slot;
+            }
         }
     }
 

@@ -301,7 +301,11 @@ impl<'a> Responder<'a> {
                 let reply = FromSource::ProbeReply(self.state.get_probe_reply());
                 self.writer.queue(&reply)?;
             }
-            ToSource::ListHoldings { version, node } => {
+            ToSource::ListHoldings {
+                version,
+                node,
+                filter,
+            } => {
                 let (state, reads_all) = (self.state, self.guard.reads_all());
                 // The bytes of a holder that waits for a leader are not lost, although it sends none.
                 if !state.endpoint.grants().get_known().covers_all_datasets()
@@ -312,7 +316,7 @@ impl<'a> Responder<'a> {
                     self.writer.queue(&FromSource::RenewLease)?;
                 }
                 self.start_operation(async move {
-                    Outcome::Reply(state.list_holdings(version, node, reads_all).await)
+                    Outcome::Reply(state.list_holdings(version, node, &filter, reads_all).await)
                 });
             }
             ToSource::CheckBlock {

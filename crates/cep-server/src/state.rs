@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
 use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId, VersionName};
+use cep_messages::absence_filter::AbsenceFilter;
 use cep_messages::cache::is_cache_peer;
 use cep_messages::pull::{Absence, Absences, FromSource, ProbeReply};
 use cep_transport::{Endpoint, KnownGrants};
@@ -79,6 +80,7 @@ impl ServerState {
         &self,
         version: VersionId,
         node: Option<NodeId>,
+        filter: &AbsenceFilter,
         reads_all: bool,
     ) -> FromSource {
         let absences = match self.is_addressed(node) {
@@ -87,7 +89,7 @@ impl ServerState {
         };
         absences.map_or_else(
             || FromSource::ProbeReply(self.get_probe_reply()),
-            FromSource::Absences,
+            |absences| FromSource::Absences(filter.select_entries(&absences)),
         )
     }
 

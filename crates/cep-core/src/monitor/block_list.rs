@@ -77,6 +77,11 @@ impl LeafMap for BlockList {
         located
     }
 
+    fn collect_segment_ids(&self) -> RangeSet {
+        let ids = self.0.keys().map(|&id| u64::from(id));
+        ids.map(|id| id..id + 1).collect()
+    }
+
     fn select_test_blocks(&self, positions: &RangeSet) -> Vec<(SegmentRecord, RangeSet)> {
         let runs = self
             .0

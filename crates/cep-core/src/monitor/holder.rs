@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cep_layout::{NodeId, VersionId};
+use cep_layout::{NodeId, RangeSet, VersionId};
+use cep_messages::absence_filter::{AbsenceFilter, unite_segment_ids};
 use cep_messages::liveness::LateNode;
 use cep_messages::pull::Absences;
 
@@ -14,6 +15,8 @@ use super::timeouts::*;
 #[derive(Default)]
 pub(super) struct AbsenceList {
     pub absences: Arc<Absences>,
+    /// The segments of the watches that have read it.
+    segment_ids: RangeSet,
     /// The real time at which `absences` was requested, unless the holder has failed since.
     pub valid_at: Option<Duration>,
     /// The same for a list from a replica, of which a failure of this process's path says nothing.
@@ -26,6 +29,27 @@ pub(super) struct AbsenceList {
     pub is_pending: bool,
     /// When it last changed, or was read by a watch.
     pub used_at: Duration,
+}
+
+impl AbsenceList {
+    /// Makes later requests include the segments `ids`. The list is outdated if it lacks some.
+    pub fn add_segments(&mut self, ids: &RangeSet) {
+        if !ids.subtract(&self.segment_ids).is_empty() {
+            self.segment_ids = unite_segment_ids(&self.segment_ids, ids);
+            self.has_changed |= !self.absences.describes(Some(ids));
+        }
+    }
+
+    /// Stores the acceptable `answer` to a request from `requested_at`, and returns whether it differs.
+    pub fn store_answer(&mut self, requested_at: Duration, answer: Absences) -> bool {
+        self.listed_at = requested_at;
+        self.has_changed |= !answer.describes(Some(&self.segment_ids));
+        let is_different = !answer.is_unchanged && *self.absences != answer;
+        if is_different {
+            self.absences = answer.into();
+        }
+        is_different
+    }
 }
 
 #[derive(Default)]
@@ -145,6 +169,21 @@ impl HolderState {
         list
     }
 
+    /// Returns the filter of a request for the list of `version`, which includes the segments `ids`.
+    pub fn get_list_filter(
+        &mut self,
+        time: Duration,
+        version: VersionId,
+        ids: &RangeSet,
+    ) -> AbsenceFilter {
+        let list = self.get_list(time, version);
+        list.add_segments(ids);
+        AbsenceFilter {
+            segment_ids: Some(list.segment_ids.clone()),
+            known_digest: list.absences.digest,
+        }
+    }
+
     pub fn set_revision(&mut self, revision: Option<u32>) {
         if std::mem::replace(&mut self.revision, revision) != revision {
             (self.lists.values_mut()).for_each(|list| list.has_changed = true);
@@ -153,7 +192,9 @@ impl HolderState {
 
     /// Returns whether it knows of a fault that its list of `version` may lack.
     pub fn is_list_outdated(&self, version: VersionId) -> bool {
-        self.revision.is_some() && self.lists.get(&version).is_none_or(|list| list.has_changed)
+        self.revision.is_some()
+            && (self.lists.get(&version))
+                .is_none_or(|list| list.has_changed || list.listed_at.is_zero())
     }
 
     /// Returns when its lease was found expired, if that is still valid evidence.

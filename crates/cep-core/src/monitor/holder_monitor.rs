@@ -1,10 +1,11 @@
 //! Collects the evidence about all holders of one process, and queues the requests for more.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
+use cep_messages::absence_filter::AbsenceFilter;
 use cep_messages::liveness::{LateNode, LivenessQuery, LivenessReply};
 use cep_messages::pull::{Absences, ProbeReply};
 use rustc_hash::FxHashMap;
@@ -30,6 +31,7 @@ pub enum MonitorAction {
         address: SocketAddr,
         version: VersionId,
         requested_at: Duration,
+        filter: AbsenceFilter,
     },
     Test(TestPull),
     /// Send the query to every replica that has a connection.
@@ -75,7 +77,7 @@ pub struct HolderMonitor {
     /// Whether a watch has needed the holders' revisions since the last query.
     needs_revisions: bool,
     /// The lists that watches have needed since then, and cannot fetch from their holders.
-    pub(super) needed_lists: BTreeSet<(NodeId, VersionId)>,
+    pub(super) needed_lists: BTreeMap<(NodeId, VersionId), AbsenceFilter>,
     /// The running time of the last path timeout, which may be part of a partition.
     pub(super) path_timeout_at: Option<Duration>,
     pub(super) actions: VecDeque<MonitorAction>,
@@ -217,12 +219,13 @@ impl HolderMonitor {
     ) {
         let (holder, time) = self.get_holder(now, node);
         let list = holder.get_list(time, version);
-        if list.valid_at.max(list.forwarded_at) <= Some(requested_at) {
+        if list.valid_at.max(list.forwarded_at) <= Some(requested_at)
+            && list.absences.accepts_answer(&absences)
+        {
             (list.valid_at, list.is_pending) = (Some(requested_at), false);
-            list.listed_at = requested_at;
-            if *list.absences != absences {
+            if list.store_answer(requested_at, absences) {
                 // The last test may have asked for leaves that the holder has now listed.
-                (list.absences, holder.tested_at) = (absences.into(), None);
+                holder.tested_at = None;
             }
         }
     }
@@ -255,10 +258,11 @@ impl HolderMonitor {
             let (holder, _) = self.get_holder(now, *node);
             let list = holder.get_list(time, forwarded.version);
             let requested_at = Some(forwarded.requested_at);
-            if list.valid_at.max(list.forwarded_at) < requested_at {
-                (list.absences, list.forwarded_at, list.has_changed) =
-                    (forwarded.absences.clone().into(), requested_at, false);
-                list.listed_at = forwarded.requested_at;
+            if list.valid_at.max(list.forwarded_at) < requested_at
+                && list.absences.accepts_answer(&forwarded.absences)
+            {
+                (list.forwarded_at, list.has_changed) = (requested_at, false);
+                list.store_answer(forwarded.requested_at, forwarded.absences.clone());
             }
         }
     }
@@ -277,6 +281,19 @@ impl HolderMonitor {
         if holder.take_ping(time) {
             (self.actions).push_back(MonitorAction::Ping { node, address });
         }
+    }
+
+    /// Asks the replicas for the list of `node` with the next query, for at least the segments `ids`.
+    pub(super) fn request_forwarded_list(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        version: VersionId,
+        ids: &RangeSet,
+    ) {
+        let (holder, time) = self.get_holder(now, node);
+        let filter = holder.get_list_filter(time, version, ids);
+        self.needed_lists.insert((node, version), filter);
     }
 
     /// Queries the replicas if that is due, and renews the leases of the late nodes that answer here.
@@ -298,12 +315,15 @@ impl HolderMonitor {
         let heard_nodes = heard.map(|(&node, _)| node).collect();
         (self.queried_at, self.query_sent_at) = (Some(self.time), now);
         self.late_nodes.clear();
+        let needed_lists = std::mem::take(&mut self.needed_lists).into_iter();
         let query = LivenessQuery {
             sent_at: now,
             watched_nodes: self.watched_nodes.clone(),
             heard_nodes,
             needs_revisions: std::mem::take(&mut self.needs_revisions),
-            needed_lists: Vec::from_iter(std::mem::take(&mut self.needed_lists)),
+            needed_lists: Vec::from_iter(
+                needed_lists.map(|((node, version), filter)| (node, version, filter)),
+            ),
         };
         self.actions.push_back(MonitorAction::QueryLiveness(query));
     }

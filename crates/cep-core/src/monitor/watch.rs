@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, SegmentRecord, VersionId};
+use cep_messages::absence_filter::unite_segment_ids;
 use cep_messages::dispatch::ThrottledSource;
 use cep_messages::pull::{Absence, Absences};
 
@@ -22,6 +23,9 @@ const MIN_INHERITED_DELAY: Duration = Duration::from_millis(1500);
 pub trait LeafMap {
     /// Returns the positions of `absences` by reason.
     fn locate_absences(&self, absences: &Absences) -> BTreeMap<Absence, RangeSet>;
+
+    /// Returns the IDs of the segments that have positions.
+    fn collect_segment_ids(&self) -> RangeSet;
 
     /// Returns the first needed leaves within `positions` by segment, as many as a test may have.
     fn select_test_blocks(&self, positions: &RangeSet) -> Vec<(SegmentRecord, RangeSet)>;
@@ -91,6 +95,8 @@ struct WatchedHolder {
     is_suspect: bool,
     is_failing: bool,
     is_overdue: bool,
+    /// Since when it has left a pull unanswered, once that has lasted for [`ACKNOWLEDGEMENT_TIMEOUT`].
+    stalled_since: Option<Duration>,
     is_queued: bool,
     /// Whether no catalog has named it. It has the address of a holder, whose files it may have published.
     is_presumed: bool,
@@ -146,10 +152,16 @@ impl WatchedHolder {
     }
 }
 
+fn get_segment_ids<'a>(cache: &'a OnceLock<RangeSet>, leaves: &impl LeafMap) -> &'a RangeSet {
+    cache.get_or_init(|| unite_segment_ids(&leaves.collect_segment_ids(), &RangeSet::new()))
+}
+
 /// The availability of the positions that one reader lacks.
 #[derive(Default)]
 pub struct AvailabilityWatch {
     version: VersionId,
+    /// A superset of the reader's segments, once a list has been needed.
+    segment_ids: OnceLock<RangeSet>,
     holders: BTreeMap<NodeId, WatchedHolder>,
     /// The real time since which the reader waits, and the running time of the first update.
     started_at: Duration,
@@ -333,7 +345,10 @@ impl AvailabilityWatch {
             holder.cut_off_at = cut_off_times.find(|&time| state.heard_at < Some(time));
             let is_new = |&(found_at, _): &_| Some(found_at) >= self.first_update_at;
             successors.extend(state.successor.filter(is_new).map(|(_, id)| (id, node)));
-            (state.lists.entry(self.version)).and_modify(|list| list.used_at = time);
+            if let Some(list) = state.lists.get_mut(&self.version) {
+                list.used_at = time;
+                list.add_segments(get_segment_ids(&self.segment_ids, leaves));
+            }
             let trusted_until = match self.shares_trust && waited >= QUERY_INTERVAL {
                 true => state.share_trust(now, self.trusted_until),
                 false => self.trusted_until,
@@ -362,6 +377,11 @@ impl AvailabilityWatch {
                 || queued.is_some_and(|it| it.is_unresponsive && !has_replied || is_unrenewed);
             holder.is_failing = !holder.is_queued && state.is_failing(time);
             holder.is_overdue = holder.is_failing && state.is_overdue(time);
+            holder.stalled_since = (state.pending_since).filter(|&since| {
+                state.has_pending_pulls
+                    && !holder.is_queued
+                    && time >= since + ACKNOWLEDGEMENT_TIMEOUT
+            });
             let withdrawn = queued.filter(|source| source.has_announced);
             let withdrawn = withdrawn.map(|_| lost.intersect(&holder.positions));
             holder.added_at.get_or_insert(added_at);
@@ -548,17 +568,24 @@ impl AvailabilityWatch {
         let resumable = self.were_listed.intersect(missing);
         let (version, unsupported) = (self.version, &self.verdict.unsupported.union(&resumable));
         // The faults of the holders of one range are sought together, so that their waits do not add
-        // up: a failure of one causes a list of the others, and a blocked file a test.
+        // up: a failure of one causes a list of the others, and a blocked file or an unanswered pull a test.
         let faulty = (self.collect_absent(missing, |reason| reason != Absence::NotPublished))
             .union(&self.collect_held(missing, |holder| holder.is_failing))
             .union(&lost);
+        let stalled = self.collect_held(missing, |holder| holder.stalled_since.is_some());
+        let stalled_since = (self.holders.values())
+            .filter_map(|it| it.stalled_since)
+            .max();
+        let get_ids = || get_segment_ids(&self.segment_ids, leaves);
         for (&node, holder) in &self.holders {
             let is_decisive = holder.positions.intersects(unsupported);
             // Without a leader's lost cells, only its list shows what a saturated holder lacks.
             let state = &monitor.holders[&node];
             let is_outdated = holder.is_queued && !has_leader && state.is_list_outdated(version);
             let is_idle = state.is_prompt && monitor.has_replied(node, TEST_INTERVAL);
-            (monitor.needed_lists).extend(is_outdated.then_some((node, version)));
+            if is_outdated {
+                monitor.request_forwarded_list(now, node, version, get_ids());
+            }
             let is_skipped = holder.is_queued
                 && (holder.is_suspect || !(is_decisive || is_outdated && is_idle))
                 || holder.is_failing && !is_decisive
@@ -573,7 +600,7 @@ impl AvailabilityWatch {
             }
             let is_listed = holder.absent.intersects(unsupported);
             if holder.is_failing && (is_listed || holder.positions.intersects(&lost)) {
-                monitor.needed_lists.insert((node, version));
+                monitor.request_forwarded_list(now, node, version, get_ids());
             }
             let (state, time) = monitor.get_holder(now, node);
             if holder.is_failing && !state.accepts_requests(time) {
@@ -585,10 +612,12 @@ impl AvailabilityWatch {
             let needs_list = state.take_list_request(time, version, is_needed, is_listed);
             let mut blocks = Vec::new();
             if !is_recent(state.tested_at, time, TEST_INTERVAL) {
-                let tested = if holder.is_failing {
-                    unsupported
-                } else {
-                    &self.blocked
+                let is_untried = !state.has_pending_pulls
+                    && state.served_at.max(state.tested_at) < stalled_since;
+                let tested = match holder.is_failing {
+                    true => unsupported,
+                    false if is_untried => &self.blocked.union(&stalled),
+                    false => &self.blocked,
                 };
                 blocks = leaves.select_test_blocks(&holder.select_served(tested));
             }
@@ -597,19 +626,20 @@ impl AvailabilityWatch {
                 state.add_attempt(time);
             }
             // The list goes first: a path that drops the response to the test would hold it up.
-            let list = MonitorAction::ListAbsences {
+            let list = needs_list.then(|| MonitorAction::ListAbsences {
                 node,
                 address,
                 version,
                 requested_at: now,
-            };
+                filter: state.get_list_filter(time, version, get_ids()),
+            });
             let test = (!blocks.is_empty()).then_some(TestPull {
                 node,
                 address,
                 version,
                 blocks,
             });
-            monitor.actions.extend(needs_list.then_some(list));
+            monitor.actions.extend(list);
             monitor.actions.extend(test.map(MonitorAction::Test));
         }
     }

@@ -303,6 +303,15 @@ impl LeafMap for Positions {
             .collect()
     }
 
+    fn collect_segment_ids(&self) -> RangeSet {
+        let ids = self
+            .layout
+            .segments()
+            .iter()
+            .map(|record| u64::from(record.id));
+        ids.map(|id| id..id + 1).collect()
+    }
+
     fn select_test_blocks(&self, positions: &RangeSet) -> Vec<(SegmentRecord, RangeSet)> {
         let parts = positions.iter().flat_map(|range| self.split(range));
         let leaves = parts.flat_map(|(segment, range)| {

@@ -136,9 +136,14 @@ fn execute_request(driver: Arc<Driver>, action: MonitorAction) -> BoxFuture<'sta
             address,
             version,
             requested_at,
+            filter,
         } => {
-            let mut exchange =
-                send_monitor_request(&driver, node, address, Request::ListAbsences(version));
+            let mut exchange = send_monitor_request(
+                &driver,
+                node,
+                address,
+                Request::ListAbsences(version, filter),
+            );
             let wait = async move {
                 if let Some(Event::Absences(list)) = exchange.wait_for_answer().await {
                     driver.update(|state, now| {

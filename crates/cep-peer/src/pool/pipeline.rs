@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cep_layout::{LEAF_BYTES, NodeId, VersionId};
+use cep_messages::absence_filter::AbsenceFilter;
 use cep_messages::pull::{
     BlockHeader, BlockOutcome, FromSource, MAX_PENDING_PULL_COUNT, MAX_PULL_BLOCK_COUNT, Pull,
     ToSource,
@@ -52,7 +53,7 @@ pub(super) struct Pipeline {
     sent_bytes: u64,
     last_id: u64,
     /// Only the first has been requested, because a list does not name its version.
-    lists: VecDeque<(Recipient, VersionId)>,
+    lists: VecDeque<(Recipient, (VersionId, AbsenceFilter))>,
     /// The recipients of the replies to probes.
     probes: Vec<Recipient>,
     /// The unsent messages other than pulls.
@@ -130,8 +131,8 @@ impl Pipeline {
         match request {
             Request::Pull(pull) if pull.is_test => self.queue.push_front((recipient, pull)),
             Request::Pull(pull) => self.queue.push_back((recipient, pull)),
-            Request::ListAbsences(version) => {
-                self.lists.push_back((recipient, version));
+            Request::ListAbsences(version, filter) => {
+                self.lists.push_back((recipient, (version, filter)));
                 if self.lists.len() == 1 {
                     self.request_first_list();
                 }
@@ -277,7 +278,8 @@ impl Pipeline {
         let pulls =
             (sent.chain(self.queue)).map(|(recipient, pull)| (recipient, Request::Pull(pull)));
         let lists = self.lists.into_iter();
-        let lists = lists.map(|(recipient, version)| (recipient, Request::ListAbsences(version)));
+        let lists =
+            lists.map(|(to, (version, filter))| (to, Request::ListAbsences(version, filter)));
         lists
             .chain(pulls)
             .filter(|(recipient, _)| is_alive(recipient))
@@ -301,7 +303,11 @@ impl Pipeline {
 
     fn request_first_list(&mut self) {
         let (first, node) = (self.lists.front(), self.holder);
-        let request = first.map(|&(_, version)| ToSource::ListHoldings { version, node });
+        let request = first.map(|(_, (version, filter))| ToSource::ListHoldings {
+            version: *version,
+            node,
+            filter: filter.clone(),
+        });
         self.controls.extend(request);
     }
 

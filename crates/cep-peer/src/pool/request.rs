@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cep_core::source_choice::Source;
 use cep_layout::{PeerId, RangeSet, VersionId};
+use cep_messages::absence_filter::AbsenceFilter;
 use cep_messages::pull::{Absences, BlockOutcome, BlockRequest, Pull};
 use tokio::runtime::Handle;
 
@@ -34,7 +35,7 @@ pub struct Route {
 pub enum Request {
     /// Its ID is the reader's. The pull has another one on the wire.
     Pull(Pull),
-    ListAbsences(VersionId),
+    ListAbsences(VersionId, AbsenceFilter),
 }
 
 /// What has become of the requests of a reader.

@@ -137,10 +137,11 @@ async fn read_messages(
                     if heartbeat.needs_clock {
                         client.send(FromScheduler::Clock(time));
                     }
-                    for version in versions {
+                    for (version, filter) in versions {
                         client.send(FromScheduler::ListAbsences {
                             version,
                             requested_at: time,
+                            filter,
                         });
                     }
                 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use cep_core::heartbeats::HeartbeatTable;
 use cep_layout::{NodeId, VersionId};
+use cep_messages::absence_filter::AbsenceFilter;
 use cep_messages::liveness::{
     ForwardedList, LivenessQuery, LivenessReply, MAX_WATCHED_NODE_COUNT, NODE_HEARTBEAT_INTERVAL,
     NodeHeartbeat,
@@ -43,7 +44,10 @@ impl Liveness {
     }
 
     /// Returns the table's clock, and the versions whose lists of absences the node is to send.
-    pub fn handle_heartbeat(&self, heartbeat: NodeHeartbeat) -> (Duration, Vec<VersionId>) {
+    pub fn handle_heartbeat(
+        &self,
+        heartbeat: NodeHeartbeat,
+    ) -> (Duration, Vec<(VersionId, AbsenceFilter)>) {
         let (now, mut table) = (self.origin.elapsed(), self.table.write());
         table.handle_heartbeat(now, heartbeat);
         (now, table.take_list_requests(now, heartbeat.node))

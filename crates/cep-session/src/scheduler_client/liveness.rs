@@ -221,9 +221,10 @@ impl ReplicaAddresses {
                         self.known_epoch().handle_leadership(leadership);
                         announced_epoch = Some(leadership.epoch);
                     }
-                    if let FromScheduler::ListAbsences { version, requested_at } = message {
+                    if let FromScheduler::ListAbsences { version, requested_at, ref filter } = message {
+                        let filter = filter.clone();
                         lists.push(async move {
-                            let absences = list_absences(version).await?;
+                            let absences = filter.select_entries(&list_absences(version).await?);
                             Some(ForwardedList { version, requested_at, absences })
                         });
                     }

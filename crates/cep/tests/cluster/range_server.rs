@@ -100,7 +100,11 @@ async fn node_refuses_the_requests_that_name_another_node() {
         );
         let response = fixture.exchange_messages(ToSource::Pull(pull)).await;
         let list = fixture
-            .exchange_messages(ToSource::ListHoldings { version, node })
+            .exchange_messages(ToSource::ListHoldings {
+                version,
+                node,
+                filter: Default::default(),
+            })
             .await;
 
         assert_eq!(

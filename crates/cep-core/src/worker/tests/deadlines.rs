@@ -351,3 +351,29 @@ fn new_node_at_the_address_of_a_holder_is_used_without_a_leader() {
         }
     }
 }
+
+#[test]
+fn unanswered_pull_causes_one_test_of_each_other_replica() {
+    let mut scenario = Scenario::new();
+    scenario.add_replicas(1..=4);
+    scenario.set_fault(1, Fault::DropsLargePackets);
+    // The leader assigns no other replica.
+    scenario.assign(1, FIRST_CELLS, &[0]);
+    scenario.assign(2, SECOND_CELLS, &[1]);
+    for (duration_s, expected) in [(4, vec![]), (2, vec![2, 3, 4]), (30, vec![2, 3, 4])] {
+        for _ in 0..duration_s {
+            for node in (2..=4).map(NodeId) {
+                scenario.send_heartbeat(node, scenario.now, None);
+            }
+            scenario.run(Duration::from_secs(1), &serve_all);
+        }
+        let tested = scenario
+            .monitor_actions
+            .iter()
+            .filter_map(|action| match action {
+                MonitorAction::Test(test) => Some(test.node.0),
+                _ => None,
+            });
+        assert_eq!(Vec::from_iter(tested), expected);
+    }
+}

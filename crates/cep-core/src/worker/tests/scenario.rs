@@ -315,11 +315,11 @@ impl Scenario {
                 let revision = (is_unready || !self.absences.leaves.is_empty()).then_some(7);
                 self.send_heartbeat(node, self.now, revision.or(self.absences.revision));
                 // Only a test that sets a revision has its lists forwarded.
-                for version in self.heartbeats.take_list_requests(self.now, node) {
+                for (version, filter) in self.heartbeats.take_list_requests(self.now, node) {
                     let list = self.absences.revision.map(|_| ForwardedList {
                         version,
                         requested_at: self.now,
-                        absences: self.absences.clone(),
+                        absences: filter.select_entries(&self.absences),
                     });
                     (list.into_iter()).for_each(|list| self.heartbeats.handle_list(node, list));
                 }
@@ -486,10 +486,11 @@ impl Scenario {
                     node,
                     version,
                     requested_at,
+                    filter,
                     ..
                 })) if is_node(node) => {
                     self.record_unshared_reply(node, address, None);
-                    let absences = self.list_absences(address, behavior);
+                    let absences = filter.select_entries(&self.list_absences(address, behavior));
                     (self.monitor).handle_absences(now, node, version, requested_at, absences);
                 }
                 Exchange::Answer(Request::Monitor(action))
