@@ -361,7 +361,8 @@ pub enum NodeVersion {
         /// Those of them whose pinned copies a user has had deleted.
         freed_segments: RangeSet,
     },
-    Removed(Removal),
+    /// With the segments whose pinned copies earlier removals have had deleted.
+    Removed(Removal, RangeSet),
     /// The catalog has no trace of this version: the schedulers have old or empty disks.
     Unknown,
     /// Like [`Self::Unknown`], and another sealed version has its name.

@@ -36,7 +36,7 @@ pub enum ReplicationCall {
     /// Marks a node as draining, unless it has parts of an open version: `Draining`.
     StartDrain(NodeId),
     /// Lets a node accept publications and pinned copies again: `Done`.
-    CancelDrain(NodeId, DrainId),
+    CancelDrain(NodeId),
     /// Sums what the catalog places on `node` of each version in `names`: `Holdings`.
     ListHoldings {
         node: NodeId,

@@ -379,21 +379,24 @@ impl Catalog {
         version: VersionId,
         sealed_name: Option<&VersionName>,
     ) -> NodeVersion {
+        let get_freed_segments = || {
+            let segments = self.chains.freed_segments.get(&version);
+            segments.map_or_else(RangeSet::new, |it| RangeSet::clone(it))
+        };
         if let Some(sealed) = self.sealed.get(&version) {
             let layer = sealed.info.clone();
             if sealed.unused_segments.is_empty() {
                 return NodeVersion::Sealed(layer);
             }
-            let freed_segments = self.chains.freed_segments.get(&version);
             NodeVersion::PartlyUnused {
                 layer,
                 unused_segments: RangeSet::clone(&sealed.unused_segments),
-                freed_segments: freed_segments.map_or_else(RangeSet::new, |it| RangeSet::clone(it)),
+                freed_segments: get_freed_segments(),
             }
         } else if self.open.contains_key(&version) {
             NodeVersion::Open
         } else if let Some(removal) = self.removals.get(&version) {
-            NodeVersion::Removed(removal.clone())
+            NodeVersion::Removed(removal.clone(), get_freed_segments())
         } else if sealed_name.is_some_and(|name| self.find_view(name).is_ok()) {
             NodeVersion::Replaced
         } else {

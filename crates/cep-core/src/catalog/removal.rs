@@ -157,7 +157,10 @@ impl Catalog {
                 Arc::make_mut(self.chains.members.get_mut(root).expect("the chain exists"));
             Arc::make_mut(&mut members[*index]).removed_manifest = Some(layer.manifest.clone());
         }
-        self.chains.freed_segments.remove(&id);
+        // Otherwise a node that has missed the earlier removals still needs their confirmation.
+        if deletes_pinned_copies {
+            self.chains.freed_segments.remove(&id);
+        }
         let removal = Removal {
             sealed: layer.map(|layer| layer.info),
             deletes_pinned_copies,

@@ -180,10 +180,13 @@ fn removed_name_is_sealed_again_only_with_the_same_content() {
     );
     assert_eq!(
         log.catalog.get_node_version(first, None),
-        NodeVersion::Removed(Removal {
-            sealed: Some(info),
-            deletes_pinned_copies: false
-        })
+        NodeVersion::Removed(
+            Removal {
+                sealed: Some(info),
+                deletes_pinned_copies: false
+            },
+            RangeSet::new()
+        )
     );
     assert_error(log.remove(2), "was removed");
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use cep_layout::{VersionId, VersionInfo};
+use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::catalog::{CatalogCall, CatalogReply, NodeVersion, Removal};
 use cep_session::Error;
 use cep_session::catalog::call_catalog;
@@ -15,11 +15,31 @@ use cep_store::holder::{HolderError, HolderWriter};
 use super::TaskRunner;
 use super::changes::Scope;
 
+/// What a reconciliation does if it cannot delete files that no version uses.
+#[derive(Clone, Copy)]
+enum FailedDeletion {
+    Fail,
+    /// A drain does not need the space. The next reconciliation of that version tries again.
+    Ignore,
+}
+
+impl FailedDeletion {
+    fn filter_result(self, result: Result<(), HolderError>) -> Result<(), HolderError> {
+        match (self, result) {
+            (Self::Ignore, Err(error)) => {
+                tracing::warn!("draining without the deletion of unused files: {error}");
+                Ok(())
+            }
+            (_, result) => result,
+        }
+    }
+}
+
 impl TaskRunner {
     /// Has the catalog place on this node all that it stores, and describes what it cannot place.
     pub(super) async fn record_for_drain(&self) -> Result<Vec<String>, Error> {
         self.store_policy().await;
-        let unsealed = self.reconcile_versions(Scope::All, None).await;
+        let unsealed = (self.reconcile_scope(Scope::All, None, FailedDeletion::Ignore)).await;
         self.record_stored_copies().await?;
         let orphans = self.write(|writer| writer.list_pinned_orphans()).await?;
         let orphans = orphans.iter().map(|path| describe_lost_copies(path));
@@ -33,6 +53,16 @@ impl TaskRunner {
         &self,
         scope: Scope,
         required: Option<VersionId>,
+    ) -> Result<Vec<String>, Error> {
+        self.reconcile_scope(scope, required, FailedDeletion::Fail)
+            .await
+    }
+
+    async fn reconcile_scope(
+        &self,
+        scope: Scope,
+        required: Option<VersionId>,
+        failed_deletion: FailedDeletion,
     ) -> Result<Vec<String>, Error> {
         let _exclusive = self.reconciliation_lock.lock().await;
         let orphan_result = self.restore_orphans().await;
@@ -54,7 +84,8 @@ impl TaskRunner {
             let (mut result, mut descriptions) = (orphan_result, Vec::new());
             let states = self.fetch_states(&local).await?;
             for ((id, bound), state) in local.into_iter().zip(states) {
-                let outcome = self.apply_state(id, bound, state, required == Some(id));
+                let outcome =
+                    self.apply_state(id, bound, state, required == Some(id), failed_deletion);
                 result = result.and(outcome.await.map(|description| {
                     failed.remove(&id);
                     descriptions.extend(description);
@@ -73,6 +104,7 @@ impl TaskRunner {
         bound: Option<VersionInfo>,
         state: NodeVersion,
         is_required: bool,
+        failed_deletion: FailedDeletion,
     ) -> Result<Option<String>, Error> {
         match state {
             NodeVersion::Sealed(info) if bound.as_ref().is_none_or(|own| *own == info) => {
@@ -85,15 +117,18 @@ impl TaskRunner {
             } if bound.as_ref().is_none_or(|own| *own == layer) => {
                 self.follow_seal(&layer).await?;
                 self.write(move |writer| {
-                    writer.release_segments(&layer, &unused_segments, &freed_segments)
+                    let result = writer.release_segments(&layer, &unused_segments, &freed_segments);
+                    failed_deletion.filter_result(result)
                 })
                 .await?;
                 self.holdings_changed.notify_one();
                 return Ok(None);
             }
-            NodeVersion::Removed(removal) => {
-                self.write(move |writer| apply_removal(writer, id, bound, removal))
-                    .await?;
+            NodeVersion::Removed(removal, freed) => {
+                self.write(move |writer| {
+                    apply_removal(writer, id, bound, removal, &freed, failed_deletion)
+                })
+                .await?;
                 self.records.request_deferred(Some(id));
             }
             NodeVersion::Open if is_required => {
@@ -197,7 +232,12 @@ fn apply_removal(
     id: VersionId,
     bound: Option<VersionInfo>,
     removal: Removal,
+    freed_segments: &RangeSet,
+    failed_deletion: FailedDeletion,
 ) -> Result<(), HolderError> {
+    if let Some(layer) = &removal.sealed {
+        writer.release_segments(layer, freed_segments, freed_segments)?;
+    }
     // The files of an open version are unchanged, so its copies of `--appendable` are not the only ones.
     let deletes_copies = removal.deletes_pinned_copies || removal.sealed.is_none();
     let is_same_version = match removal.sealed {
@@ -206,7 +246,7 @@ fn apply_removal(
     };
     if is_same_version && (deletes_copies || writer.find_pinned_directory(id)?.is_none()) {
         tracing::info!(version = %id, "removing the files of a removed version");
-        writer.remove_version(id)
+        failed_deletion.filter_result(writer.remove_version(id))
     } else {
         writer.release_version(id)
     }

@@ -82,7 +82,7 @@ pub async fn cancel_drain(client: &SchedulerClient, text: &str) -> Result<(), Er
         result => result?,
     };
     client
-        .call_catalog(ReplicationCall::CancelDrain(node, 0).into())
+        .call_catalog(ReplicationCall::CancelDrain(node).into())
         .await
         .map(drop)
 }

@@ -31,7 +31,7 @@ impl CatalogService {
             ReplicationCall::StartDrain(node) => {
                 self.propose(CatalogCommand::StartDrain(node)).await
             }
-            ReplicationCall::CancelDrain(node, _) => {
+            ReplicationCall::CancelDrain(node) => {
                 self.raft.wait_for_read_barrier().await?;
                 if self.raft.read(|state| {
                     state.nodes.get(node).is_none() && state.catalog.get_drain(node).is_none()

@@ -19,6 +19,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use cep_layout::{NodeId, VersionId};
@@ -155,11 +156,17 @@ impl NodeDirectory {
         entries.any(|entry| is_version_file(entry.path()) && starts_with_record(entry.path()))
     }
 
-    /// Returns the durability of the locked directory.
+    /// Returns the durability of the locked directory. `versions` may be a mount or a link.
     pub(super) fn examine_storage(&self) -> Result<Durability, HolderError> {
-        let path = self.get_incoming_lock_path();
-        let result = DurabilityCache::default().examine_file(&path);
-        Ok(result.context("access", &path)?)
+        let (path, versions) = (self.get_incoming_lock_path(), self.root.join("versions"));
+        let mut cache = DurabilityCache::default();
+        let durability = cache.examine_file(&path).context("access", &path)?;
+        let get_device = |path: &Path| path.metadata().map(|it| it.dev()).context("access", path);
+        if get_device(&versions)? == get_device(&self.root)? {
+            return Ok(durability);
+        }
+        let result = cache.examine_file(&versions);
+        Ok(durability.min(result.context("access", &versions)?))
     }
 
     /// Protects the files in `incoming` for as long as the result is open.
