@@ -589,6 +589,7 @@ fn pinned_copies_of_a_version_that_the_schedulers_have_lost_are_kept() {
         fs::remove_dir_all(cluster.get_path(format!("cluster/scheduler-{index}"))).unwrap();
     }
     cluster.restart_missing();
+    cluster.cep("drain node-0 --cancel").expect_success();
 
     cluster.publish_part("other@v1", "a", 0, b"other", 0..5);
     cluster.publish_part("ocean@v1", "a", 0, b"other", 0..5);

@@ -99,6 +99,7 @@ fn two_versions_with_one_id_replace_each_other_without_loss() {
     cluster.cep("drain node-0").expect_success();
     create_backup(&cluster, "first");
     restore_backup(&cluster, "open");
+    cluster.cep("drain node-0 --cancel").expect_success();
     publish_file(&cluster, 1, b"other");
     seal_file(&cluster, b"other");
     create_backup(&cluster, "second");
