@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 
 use cep_peer::{
     Config, Destination, PeerOptions, PublicationSource, PublishOptions, Query, SealOptions,
-    StreamOptions,
+    StreamOptions, Transfer,
 };
 use futures_util::StreamExt;
 use pyo3::IntoPyObjectExt;
@@ -35,10 +35,15 @@ pub struct Client {
 impl Client {
     fn get_client(&self, py: Python<'_>) -> PyResult<cep_peer::Client> {
         let mut client = self.client.lock().unwrap_or_else(PoisonError::into_inner);
-        client.get_or_create(|| {
+        client.get_or_create(|parent| {
             let _guard = get_runtime(py)?.enter();
-            cep_peer::Client::with_peer_options(self.reload_addresses(), self.options.clone())
-                .map_err(|error| convert_error(&error))
+            let client =
+                cep_peer::Client::with_peer_options(self.reload_addresses(), self.options.clone())
+                    .map_err(|error| convert_error(&error))?;
+            if let Some(parent) = parent {
+                (client.get_scheduler()).inherit_digests(parent.get_scheduler());
+            }
+            Ok(client)
         })
     }
 
@@ -347,17 +352,7 @@ impl Client {
         output: PathBuf,
         overwrite: bool,
     ) -> PyResult<Operation> {
-        let mut query = Query {
-            version: parse_version(version)?,
-            paths: Vec::new(),
-            patterns: Vec::new(),
-        };
-        for (path, fields) in patterns {
-            for mut pattern in build_unnamed_patterns(fields)? {
-                pattern.file = Some(path.clone());
-                query.patterns.push(pattern);
-            }
-        }
+        let query = build_named_query(version, patterns)?;
         let client = self.get_client(py)?;
         Ok(prepare_download(
             client,
@@ -366,6 +361,20 @@ impl Client {
             (overwrite, false),
             true,
         ))
+    }
+
+    /// Returns whether `output` has an unfinished request of [`Self::download_patterns`] for these arguments.
+    fn is_download_unfinished(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        patterns: Vec<(String, Vec<PatternFields>)>,
+        output: PathBuf,
+    ) -> PyResult<Operation> {
+        let (client, query) = (self.get_client(py)?, build_named_query(version, patterns)?);
+        Ok(Operation::new(async move {
+            Ok(Transfer::is_unfinished(client.get_scheduler(), query, output).await?)
+        }))
     }
 
     fn stream(
@@ -425,6 +434,24 @@ impl Client {
             statistics.relayed_bytes,
         ])
     }
+}
+
+fn build_named_query(
+    version: &str,
+    patterns: Vec<(String, Vec<PatternFields>)>,
+) -> PyResult<Query> {
+    let mut query = Query {
+        version: parse_version(version)?,
+        paths: Vec::new(),
+        patterns: Vec::new(),
+    };
+    for (path, fields) in patterns {
+        for mut pattern in build_unnamed_patterns(fields)? {
+            pattern.file = Some(path.clone());
+            query.patterns.push(pattern);
+        }
+    }
+    Ok(query)
 }
 
 fn prepare_download(

@@ -53,6 +53,12 @@ pub fn parse_version(text: &str) -> PyResult<VersionName> {
     text.parse().map_err(reject_argument)
 }
 
+/// Returns whether `text` has the syntax of `NAME@VERSION`.
+#[pyfunction]
+pub fn is_version_name(text: &str) -> bool {
+    text.parse::<VersionName>().is_ok()
+}
+
 pub fn build_pattern(fields: PatternFields) -> PyResult<Pattern> {
     Pattern::try_from(fields).map_err(reject_argument)
 }

@@ -26,8 +26,9 @@ mod _native {
 
     #[pymodule_export]
     use crate::{
-        client::Client, completion::CompletionQueue, convert::has_overlap, hdf5::Hdf5Scan,
-        hdf5::scan_hdf5, logging::log_warnings, operation::Operation, stream::Stream,
+        client::Client, completion::CompletionQueue, convert::has_overlap,
+        convert::is_version_name, hdf5::Hdf5Scan, hdf5::scan_hdf5, logging::log_warnings,
+        operation::Operation, stream::Stream,
     };
 
     #[pymodule_export]

@@ -30,12 +30,12 @@ impl<T> ProcessLocal<T> {
 }
 
 impl<T: Clone> ProcessLocal<T> {
-    /// Returns the value of this process, after calling `create` if there is none.
-    pub fn get_or_create(&mut self, create: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
+    /// Returns the value of this process. If there is none, it calls `create` with that of the parent.
+    pub fn get_or_create(&mut self, create: impl FnOnce(Option<&T>) -> PyResult<T>) -> PyResult<T> {
         if let Some(value) = self.get() {
             return Ok(value.clone());
         }
-        let value = create()?;
+        let value = create(self.0.as_ref().map(|(_, value)| value))?;
         *self = Self::new(value.clone());
         Ok(value)
     }
@@ -54,7 +54,7 @@ pub fn get_runtime(_py: Python<'_>) -> PyResult<&'static Runtime> {
     static RUNTIME: Mutex<ProcessLocal<&Runtime>> = Mutex::new(ProcessLocal::EMPTY);
     reseed_after_fork()?;
     let mut runtime = RUNTIME.lock().unwrap_or_else(PoisonError::into_inner);
-    runtime.get_or_create(|| {
+    runtime.get_or_create(|_| {
         // Concurrent requests need connections to sources and to the workers that they relay to.
         let _ = cep_transport::raise_descriptor_limit();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);

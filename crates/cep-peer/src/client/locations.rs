@@ -3,6 +3,9 @@
 //! A sealed version is immutable, so until its removal only holders and their addresses can go out
 //! of date. A read that fails at its holders marks its files as stale. Their locations stay in use
 //! until a leader has replaced them.
+//!
+//! After a restore of the catalog, a name may be sealed again with other content. The first lookup
+//! therefore binds the name to its digest, and a lookup that finds another digest fails.
 
 mod removals;
 
@@ -202,7 +205,7 @@ impl Locations {
 
     /// Fetches the locations of `paths`, and caches them.
     async fn update(&self, version: &VersionName, paths: &[&str]) -> Result<Vec<Lookup>, Error> {
-        let checksums = self.removals.get_checksums();
+        let before = self.removals.get_catalog_state();
         let result = self.fetch(version, paths).await;
         let (mut cache, keys) = (
             self.cache.lock(),
@@ -210,13 +213,13 @@ impl Locations {
         );
         match &result {
             Ok((digest, lookups)) => {
-                self.removals.record_lookup(version, *digest, &checksums);
+                self.removals.record_lookup(version, *digest, &before);
                 for (key, lookup) in keys.zip(lookups.iter().cloned()) {
                     let is_stale = false;
                     cache.put(key, CacheEntry { lookup, is_stale });
                 }
             }
-            Err(error) if error.kind() == ErrorKind::NotFound => {
+            Err(error) if error.kind() != ErrorKind::Retry => {
                 keys.for_each(|key| drop(cache.pop(&key)));
             }
             Err(_) => {}
@@ -236,6 +239,7 @@ impl Locations {
         if resolution.entries.len() != paths.len() {
             return Err(describe_wrong_reply("catalog"));
         }
+        scheduler.bind_digest(&resolution.version);
         let records = match resolution.records.take() {
             Some(records) => records,
             None => fetch_file_records(&scheduler, &resolution).await?,

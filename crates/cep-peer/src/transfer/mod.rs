@@ -16,6 +16,7 @@ mod summary;
 mod unavailable;
 mod waiting;
 
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -92,6 +93,20 @@ impl Drop for StoreGuard {
 }
 
 impl Transfer {
+    /// Returns whether `output` has an unfinished request of `query`, which names a version.
+    pub async fn is_unfinished(
+        client: &SchedulerClient,
+        query: Query,
+        output: PathBuf,
+    ) -> Result<bool, Error> {
+        let client = client.clone();
+        let compare_request =
+            move || query.find_unfinished_version(&client, &[], &output) == Some(query.version);
+        // The output's disk may be blocked.
+        let result = cep_transport::run_on_thread("cep-state", compare_request).await;
+        result.map_err(Error::other)
+    }
+
     /// Starts `request` on the current runtime. Every failure is reported as its last event.
     pub fn start(config: &Config, request: GetRequest) -> Self {
         Self::start_checked(config, request, Vec::new(), None)

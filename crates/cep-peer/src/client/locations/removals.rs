@@ -1,4 +1,5 @@
-//! Learns in the background which of the versions that a client has looked up are removed.
+//! Learns in the background which of the versions that a client has looked up are removed, or were
+//! lost in a restore of the catalog.
 //!
 //! The holders cannot tell: they serve the segments of a removed version while another version shares them.
 
@@ -7,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::{Hash, VersionName};
+use cep_messages::epoch::Epoch;
 use cep_messages::removals::RemovalChecksums;
 use cep_session::{ErrorKind, SchedulerClient, catalog};
 use futures_util::{StreamExt, stream};
@@ -20,21 +22,37 @@ const MAX_QUERY_COUNT: usize = 8;
 /// The least time between two rounds of queries.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A value that changes when a version may have left the catalog.
+type Revision = (Epoch, u32);
+
+/// What the leader has announced at one time.
+pub(super) struct CatalogState {
+    epoch: Epoch,
+    checksums: RemovalChecksums,
+}
+
+impl CatalogState {
+    fn get_revision(&self, digest: &Hash) -> Revision {
+        (self.epoch, self.checksums.get_checksum(digest))
+    }
+}
+
 struct Shared {
-    /// The digest of each version, and its checksum from before the last lookup that has found it.
-    versions: Mutex<LruCache<VersionName, (Hash, u32)>>,
-    /// Notified when a version's checksum may be outdated without a further announcement.
+    /// The digest of each version, and its revision from before the last lookup that has found it.
+    versions: Mutex<LruCache<VersionName, (Hash, Revision)>>,
+    /// Notified when a version's revision may be outdated without a further announcement.
     lookup_outdated: Notify,
 }
 
 pub(super) struct RemovalWatcher {
     shared: Arc<Shared>,
     checksums: watch::Receiver<RemovalChecksums>,
+    epoch: watch::Receiver<Epoch>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl RemovalWatcher {
-    /// Calls `forget_version` for each removed one among the last `capacity` versions that were looked up.
+    /// Calls `forget_version` for each removed or lost one among the last `capacity` versions that were looked up.
     pub fn start(
         scheduler: SchedulerClient,
         capacity: NonZeroUsize,
@@ -47,26 +65,31 @@ impl RemovalWatcher {
             lookup_outdated: Notify::new(),
         });
         let checksums = scheduler.endpoint().watch_removals();
+        let epoch = scheduler.watch_epoch();
         let task = tokio::spawn(query_versions(shared.clone(), scheduler, forget_version));
         Self {
             shared,
             checksums,
+            epoch,
             _task: AbortOnDropHandle::new(task),
         }
     }
 
     /// Call it before a lookup, and pass the result to [`Self::record_lookup`].
-    pub fn get_checksums(&self) -> RemovalChecksums {
-        self.checksums.borrow().clone()
+    pub fn get_catalog_state(&self) -> CatalogState {
+        CatalogState {
+            epoch: *self.epoch.borrow(),
+            checksums: self.checksums.borrow().clone(),
+        }
     }
 
-    pub fn record_lookup(&self, name: &VersionName, digest: Hash, before: &RemovalChecksums) {
-        let checksum = before.get_checksum(&digest);
+    pub fn record_lookup(&self, name: &VersionName, digest: Hash, before: &CatalogState) {
+        let revision = before.get_revision(&digest);
         self.shared
             .versions
             .lock()
-            .put(name.clone(), (digest, checksum));
-        if self.checksums.borrow().get_checksum(&digest) != checksum {
+            .put(name.clone(), (digest, revision));
+        if self.get_catalog_state().get_revision(&digest) != revision {
             self.shared.lookup_outdated.notify_one();
         }
     }
@@ -78,31 +101,35 @@ async fn query_versions(
     forget_version: impl Fn(&VersionName),
 ) {
     let mut changes = scheduler.endpoint().watch_removals();
+    let mut epochs = scheduler.watch_epoch();
     let (shared, scheduler, forget_version) = (&shared, &scheduler, &forget_version);
-    let query_version = |(name, checksum): (VersionName, u32)| async move {
+    let query_version = |(name, revision): (VersionName, Revision)| async move {
         match catalog::resolve(scheduler, &name, &[])
             .await
             .map_err(|error| error.kind())
         {
             Err(ErrorKind::Retry) => shared.lookup_outdated.notify_one(),
-            Err(ErrorKind::NotFound) => {
+            // The next lookup reports the removal, the denial or the other digest.
+            Err(_) => {
                 shared.versions.lock().pop(&name);
                 forget_version(&name);
             }
-            // The servers enforce a denial.
-            _ => {
+            Ok(_) => {
                 if let Some((_, known)) = shared.versions.lock().peek_mut(&name) {
-                    *known = checksum;
+                    *known = revision;
                 }
             }
         }
     };
     loop {
-        let checksums = changes.borrow_and_update().clone();
+        let state = CatalogState {
+            epoch: *epochs.borrow_and_update(),
+            checksums: changes.borrow_and_update().clone(),
+        };
         let outdated = Vec::from_iter(shared.versions.lock().iter().filter_map(
             |(name, (digest, known))| {
-                let checksum = checksums.get_checksum(digest);
-                (checksum != *known).then(|| (name.clone(), checksum))
+                let revision = state.get_revision(digest);
+                (revision != *known).then(|| (name.clone(), revision))
             },
         ));
         if !outdated.is_empty() {
@@ -113,6 +140,7 @@ async fn query_versions(
         }
         tokio::select! {
             Ok(()) = changes.changed() => {}
+            Ok(()) = epochs.changed() => {}
             () = shared.lookup_outdated.notified() => {}
         }
     }
