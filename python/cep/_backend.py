@@ -4,26 +4,13 @@
 # ruff: noqa: ANN401
 
 import sys
-import uuid
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 import xarray as xr
 from xarray.backends import BackendEntrypoint
 
-from cep._arguments import is_latest, split_url
-
-
-class _AliasVariable(xr.Variable):
-    """xarray names a dask array after its URL, so dask would confuse two versions of an alias."""
-
-    __slots__ = ()
-
-    def chunk(self, *arguments: Any, **options: Any) -> Any:
-        array_options = options.get("from_array_kwargs") or {}
-        if name := array_options.get("name"):
-            options["from_array_kwargs"] = {**array_options, "name": f"{name}-{uuid.uuid4().hex}"}
-        return self.to_base_variable().chunk(*arguments, **options)
+from cep._xarray_patches import bind_dask_names
 
 
 class CepBackendEntrypoint(BackendEntrypoint):
@@ -61,6 +48,7 @@ class CepBackendEntrypoint(BackendEntrypoint):
         """Takes the arguments of `cep.read_dataset`. A reader already has the `options`."""
         from cep.dataset import DatasetReader, build_lazy_dataset, list_urls
 
+        bind_dask_names()
         options = {name: value for name, value in options.items() if value is not None}
         selection = variables, sel, isel, method, tolerance
         if isinstance(filename_or_obj, DatasetReader):
@@ -76,8 +64,5 @@ class CepBackendEntrypoint(BackendEntrypoint):
         except BaseException:
             reader.close()
             raise
-        if any(is_latest(split_url(url)[0]) for url in urls):
-            for name in dataset.variables.keys() - dataset.xindexes.keys():
-                dataset.variables[name].__class__ = _AliasVariable
         dataset.set_close(reader.close)
         return dataset

@@ -1,5 +1,6 @@
 """Opens one or several files, and arranges their variables as one dataset that loads on demand."""
 
+import copy
 import itertools
 from collections import defaultdict
 from collections.abc import Container, Hashable, Iterable, Iterator, Mapping, Sequence
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from cep._concatenation import SUBDOMAIN_PREFIX, File, Placement, place_files
 from cep._coordinates import DimensionIndexes, find_indexes
 from cep._files import DatasetOptions, FileSet, VariableSchema, rename_axes
+from cep._fill_values import RANGE_ATTRIBUTES
 from cep._indexes import Indexes, convert_to_indexer
 from cep._lazy import wrap_array
 from cep._shared_indexes import UnconfirmedPlacement, check_placement
@@ -48,6 +50,8 @@ class CombinedDataset(NamedTuple):
     variable_errors: Mapping[Hashable, str]
     """Why the files of a variable cannot be combined. Only a selection that has it fails."""
     unconfirmed_placement: UnconfirmedPlacement | None
+    mixed_range_names: list[Hashable]
+    """The variables whose files declare different valid ranges."""
 
     def select_variables(self, names: list[str] | None) -> xr.Dataset:
         """Returns the variables `names` with their coordinates. None stands for all."""
@@ -73,12 +77,13 @@ class CombinedDataset(NamedTuple):
             self._check_variable(name)
             variable = self.dataset.variables[name]
             if name in self.dataset.xindexes:
-                return variable
+                return self._drop_mixed_range(name, variable)
             array = self._select_copies(name, self._rank_files(names, indexes, [name]))
             array = replace(array, gap_cause="sel needs all of its values, so use isel")
             key = list(map(range, array.shape))
             self._check_placements((array, key), variable.dims)
-            return variable.copy(deep=False, data=array.load_values(key))
+            variable = variable.copy(deep=False, data=array.load_values(key))
+            return self._drop_mixed_range(name, variable)
 
         indexes = find_indexes(
             self.dataset, load_coordinate, labels or {}, positions or {}, method, tolerance
@@ -102,6 +107,9 @@ class CombinedDataset(NamedTuple):
             if name not in dataset.xindexes:
                 requests[name] = self._select_copies(name, ranks), key
                 self._check_placements(requests[name], variable.dims)
+            else:
+                # Before pandas 3, an edit of the result would change the index of the reader.
+                variables[name]._data = copy.deepcopy(variables[name]._data)
         subset = _build_dataset(variables, requests.keys(), dataset.attrs)
         subset = subset.set_coords(list(dataset.coords))
         subset.encoding = dict(dataset.encoding)
@@ -110,6 +118,13 @@ class CombinedDataset(NamedTuple):
                 subset.sizes.keys() & subset.encoding["unlimited_dims"]
             )
         return subset, requests
+
+    def _drop_mixed_range(self, name: Hashable, variable: xr.Variable) -> xr.Variable:
+        """The attributes are those of the first file, whose valid range may not apply to others."""
+        if name in self.mixed_range_names:
+            variable = variable.copy(deep=False)
+            variable.attrs = {k: v for k, v in variable.attrs.items() if k not in RANGE_ATTRIBUTES}
+        return variable
 
     def _check_variable(self, name: Hashable) -> None:
         if message := self.variable_errors.get(name):
@@ -288,6 +303,8 @@ def _combine_files(
         shape, first = tuple(sizes[item] for item in dimensions), members[0].schema.variables[name]
         try:
             _check_attributes(members, name)
+            if is_checked:
+                _check_enumerations(members, name)
             dtype = _find_dtype(members, name)
         except InvalidRequestError as error:
             if dimensions == (name,):
@@ -311,9 +328,9 @@ def _combine_files(
     if concat_dim is not None and is_new_dimension:
         # NetCDF-3 allows only the first dimension of a variable to be unlimited.
         dataset.encoding.pop("unlimited_dims", None)
-    return CombinedDataset(
-        file_set, dataset, arrays, compares_copies, placement_errors, variable_errors, unconfirmed
-    )
+    errors = placement_errors, variable_errors, unconfirmed
+    mixed_names = [name for name, item in members_by_name.items() if _has_mixed_range(item, name)]
+    return CombinedDataset(file_set, dataset, arrays, compares_copies, *errors, mixed_names)
 
 
 def _index_variable(variable: xr.Variable, key: Sequence[Indexes | int]) -> xr.Variable:
@@ -448,6 +465,25 @@ def _check_attributes(files: list[File], name: Hashable) -> None:
                 f"{first.get(key)!r} in {files[0].url}; read those files separately, or pass "
                 f"drop_variables={name!r}"
             )
+
+
+def _check_enumerations(files: list[File], name: Hashable) -> None:
+    """Fails if a stored number of the variable `name` has two names in `files`."""
+    labels: dict[int, str] = {}
+    for file, schema in _list_distinct_schemas(files, name):
+        metadata = getattr(schema.encoding.get("dtype"), "metadata", None) or {}
+        for label, number in metadata.get("enum", {}).items():
+            if labels.setdefault(number, label) != label:
+                raise InvalidRequestError(
+                    f"the value {number} of variable {name!r} means {label!r} in {file.url}, but "
+                    f"{labels[number]!r} in an earlier file; read those files separately, or pass "
+                    f"drop_variables={name!r}"
+                )
+
+
+def _has_mixed_range(files: list[File], name: Hashable) -> bool:
+    first, *others = (schema.attrs for _, schema in _list_distinct_schemas(files, name))
+    return any(_find_difference(first, attributes, RANGE_ATTRIBUTES) for attributes in others)
 
 
 def _combine_metadata(files: list[File], name: Hashable) -> tuple[dict[Any, Any], dict[Any, Any]]:

@@ -1,5 +1,7 @@
 """Converts coordinate values and their ranges to indexes along dimensions."""
 
+import functools
+import operator
 from collections.abc import Callable, Hashable, Mapping
 from typing import Any, TypeAlias
 
@@ -7,8 +9,9 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from cep._fill_values import find_valid_values
+from cep._fill_values import find_constant_patches, find_valid_values
 from cep._indexes import Indexes, compress_indexes
+from cep._longitudes import is_geographic
 from cep._slices import build_locator, search_slice
 from cep.errors import InvalidRequestError
 
@@ -30,7 +33,8 @@ def find_indexes(
     values of a coordinate, from the files that the indexes found so far select.
     """
     indexes: DimensionIndexes = {}
-    masks = []
+    # The second list lacks the points that may be fill values of the coordinates `patch_names`.
+    masks, certain_masks, patch_names = [], [], []
 
     def add_indexes(dimension: Hashable, values: NDArray[np.intp] | range) -> None:
         if dimension in indexes or not isinstance(values, range) and values.ndim > 1:
@@ -50,8 +54,9 @@ def find_indexes(
         if name not in dataset.sizes:
             raise KeyError(f"isel names {name!r}; the dimensions are {list(dataset.sizes)}")
         add_indexes(name, _resolve_position(name, position, dataset.sizes[name]))
-    # Indexes come first, since they narrow the files whose other coordinates must agree.
-    for name, label in sorted(labels.items(), key=lambda item: item[0] not in dataset.xindexes):
+    # Masks come last, since the others narrow the files whose coordinates must agree.
+    for name in sorted(labels, key=lambda k: (k not in dataset.xindexes, type(labels[k]) is slice)):
+        label = labels[name]
         if name not in dataset.variables:
             if name not in dataset.sizes:
                 raise KeyError(f"sel names {name!r}; the coordinates are {list(dataset.coords)}")
@@ -71,19 +76,39 @@ def find_indexes(
             is_selected = np.zeros(coordinate.shape, bool)
             is_selected.reshape(-1)[selected_positions] = True
             masks.append(xr.Variable(coordinate.dims, is_selected))
-    for mask in _intersect_masks(masks):
-        selected = {name: indexes[name] for name in mask.dims if name in indexes}
-        if len(selected) < mask.ndim:
-            # WRF's `XLAT` has the dimension of time too, which has an indexer of its own.
-            mask = mask.isel({name: np.asarray(indexes.pop(name), np.intp) for name in selected})
-            indexes |= {name: item for name, item in selected.items() if isinstance(item, int)}
-        else:
-            selected = {}
+            if is_geographic(coordinate):
+                is_patch = is_selected & find_constant_patches(coordinate.values)
+                patch_names += [name] if is_patch.any() else []
+                is_selected = is_selected & ~is_patch
+            certain_masks.append(xr.Variable(coordinate.dims, is_selected))
+    # WRF's `XLAT` has the dimension of time too, which may have an indexer of its own.
+    for mask in masks:
+        if indexes.keys() >= set(mask.dims):
+            add_indexes(mask.dims[0], range(0))
+    result = indexes | _apply_masks(masks, indexes)
+    if patch_names and not _are_equal(result, indexes | _apply_masks(certain_masks, indexes)):
+        raise InvalidRequestError(
+            f"the slice of {min(patch_names)!r} matches a value that is constant over a block of "
+            "points, which may be an undeclared fill value; pass bounds that exclude it, or the "
+            "indexes in isel"
+        )
+    return result
+
+
+def _apply_masks(masks: list[xr.Variable], indexes: DimensionIndexes) -> DimensionIndexes:
+    """Returns the indexes of each dimension that have a point within `indexes` and all `masks`."""
+    keys = {name: np.asarray(item, np.intp) for name, item in indexes.items() if masks}
+    result: DimensionIndexes = {}
+    for mask in _intersect_masks([item.isel(keys, missing_dims="ignore") for item in masks]):
         for dimension in mask.dims:
             others = [other for other in mask.dims if other != dimension]
-            candidates = selected.get(dimension, range(mask.sizes[dimension]))
-            add_indexes(dimension, np.asarray(candidates, np.intp)[mask.any(others).values])
-    return indexes
+            candidates = keys.get(dimension, np.arange(mask.sizes[dimension]))
+            result[dimension] = compress_indexes(candidates[mask.any(others).values])
+    return result
+
+
+def _are_equal(left: DimensionIndexes, right: DimensionIndexes) -> bool:
+    return all(np.array_equal(item, right[dimension]) for dimension, item in left.items())
 
 
 def is_pointwise(name: Hashable, indexer: object) -> bool:
@@ -142,9 +167,10 @@ def _search_labels(
 
 
 def _intersect_masks(masks: list[xr.Variable]) -> list[xr.Variable]:
-    """Combines those `masks` that have the same dimensions."""
-    combined: dict[frozenset[Hashable], xr.Variable] = {}
+    """Combines `masks` until no two of them have a common dimension."""
+    combined: list[xr.Variable] = []
     for mask in masks:
-        key = frozenset(mask.dims)
-        combined[key] = combined[key] & mask if key in combined else mask
-    return list(combined.values())
+        related = [item for item in combined if not set(item.dims).isdisjoint(mask.dims)]
+        combined = [item for item in combined if set(item.dims).isdisjoint(mask.dims)]
+        combined.append(functools.reduce(operator.and_, related, mask))
+    return combined

@@ -16,7 +16,7 @@ from cep._description import Description, format_json, parse_json, write_json
 # Another release of one of these may need other bytes for the same selection.
 _PACKAGE_NAMES = ("cep", "xarray", "h5netcdf", "h5py", "zarr")
 # It increases when a plan gets a further check, which the stored ones have not passed.
-_PLANNER_VERSION = 4
+_PLANNER_VERSION = 5
 
 
 class DownloadPlan(NamedTuple):

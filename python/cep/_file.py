@@ -9,8 +9,9 @@ from typing import Any
 from fsspec.caching import BaseCache, MMapCache, register_cache
 from fsspec.spec import AbstractBufferedFile, make_instance
 
+from cep._arguments import split_url
 from cep._xarray_patches import defer_open_errors
-from cep.client import read_with_block, try_read
+from cep.client import check_digest, read_with_block, try_read
 from cep.errors import prevent_zarr_2_fill_values
 
 _MAX_READ_AHEAD_BLOCK_COUNT = 16
@@ -139,18 +140,27 @@ def _read_mapped_range(cache: MMapCache, start: int, end: int) -> bytes:
 
 
 class CepFile(AbstractBufferedFile):
-    """A seekable, read-only file of a sealed version."""
+    """A seekable, read-only file of the sealed version that has `digest`."""
 
     DEFAULT_BLOCK_SIZE = 64 * 1024
     loc: int
 
-    def __init__(self, *arguments: object, **options: object) -> None:
+    def __init__(self, *arguments: object, digest: str, **options: object) -> None:
+        self._digest, self._is_digest_checked = digest, True
         super().__init__(*arguments, **options)
         # fsspec would look these up for `hash`, which older xarray calls while it is unpickled.
         self.details = {"name": self.path, "type": "file", "size": self.size}
         if isinstance(self.cache, SmallReadCache):
             self.cache.try_fetch = partial(try_read, self.fs.client, self.path)
             self.cache.fetch_with_block = partial(read_with_block, self.fs.client, self.path)
+
+    def _check_digest(self) -> None:
+        """Binds the client to the digest of a file that another process may have opened."""
+        if not self._is_digest_checked:
+            version, name = split_url(self.path)
+            digest = self.fs.client.binding.get_digest(version, name).wait()
+            check_digest(version, digest, self._digest)
+            self._is_digest_checked = True
 
     def read(self, length: int | None = -1) -> bytes:
         """Returns up to `length` bytes, or all bytes up to the end of the file."""
@@ -162,6 +172,7 @@ class CepFile(AbstractBufferedFile):
         if start >= end:
             return b""
         with prevent_zarr_2_fill_values():
+            self._check_digest()
             if isinstance(self.cache, MMapCache):
                 content = _read_mapped_range(self.cache, start, end)
             else:
@@ -173,12 +184,14 @@ class CepFile(AbstractBufferedFile):
         # The inherited method opens the file again, which fails without a cluster.
         cache_type = SmallReadCache.name if self.cache is None else self.cache.name
         options = {"block_size": self.blocksize, "cache_type": cache_type, "size": self.size}
+        options["digest"] = self._digest
         return make_instance, (type(self), (self.fs, self.path), options), {"loc": self.loc}
 
     def __setstate__(self, state: dict[str, int]) -> None:
-        self.loc = state["loc"]
+        self.loc, self._is_digest_checked = state["loc"], False
         defer_open_errors()
 
     def _fetch_range(self, start: int, end: int) -> bytes:
+        self._check_digest()
         content: bytes = self.fs.client.read(self.path, start, end)
         return content

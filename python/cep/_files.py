@@ -17,6 +17,7 @@ from cep._formats import EncodedArray, EncodedDataset
 from cep._formats.opener import Batch, BatchOpener, Opener
 from cep._storage import ClusterStorage, Storage
 from cep._times import check_index_times, decode_plain_times, has_time_units
+from cep.client import check_digest
 from cep.errors import InvalidRequestError
 
 _FIRST_BATCH_SIZE = 32
@@ -153,6 +154,9 @@ class FileSet:
     def __deepcopy__(self, _memo: object) -> "FileSet":
         return self
 
+    def __dask_tokenize__(self) -> object:
+        return self.digests, vars(self.options)
+
     def open_files(self, indexes: Iterable[int]) -> None:
         """Opens those of `indexes` together that are not open yet."""
         for _ in self._iter_batches(sorted({i for i in indexes if i not in self._files})):
@@ -171,11 +175,7 @@ class FileSet:
     def check_digests(self, urls: Iterable[str]) -> None:
         """Records the digests of the versions in `urls`, or compares them with those on record."""
         for version, digest in self._cluster.find_digests(urls).items() if self._cluster else ():
-            if (expected := self.digests.setdefault(version, digest)) != digest:
-                raise InvalidRequestError(
-                    f"version {version} has the digest {digest}, but the dataset was opened with "
-                    f"the digest {expected}; open it again from its URL"
-                )
+            check_digest(version, digest, self.digests.setdefault(version, digest))
 
     def _iter_batches(self, indexes: Sequence[int]) -> Iterator[tuple[list[OpenFile], Batch]]:
         size = self._opener.batch_size
@@ -264,12 +264,15 @@ def _find_changes(template: _Template, file: OpenFile) -> dict[Hashable, dict[An
 
 
 def _derive_schema(template: _Template, file: OpenFile) -> FileSchema:
-    """Decodes the indexes of `file`, and the variables whose attributes differ from `template`."""
+    """Decodes the indexes of `file`, and each variable whose type may differ from `template`."""
     schema, changes = template.schema, _find_changes(template, file)
     variables, remaining_names = dict(schema.variables), []
-    for name, attributes in changes.items():
-        item = variables[name]
-        if _has_same_type(item, attributes):
+    for name, item in schema.variables.items():
+        if name not in schema.xindexes and _has_value_dependent_type(item):
+            remaining_names.append(name)
+        elif (attributes := changes.get(name)) is None:
+            continue
+        elif _has_same_type(item, attributes):
             keys = item.encoding.keys() & attributes.keys() & {*_TIME_KEYS, *_PACKING_KEYS}
             encoding = item.encoding | {key: attributes[key] for key in keys}
             own_attributes = {key: attributes[key] for key in item.attrs}
@@ -294,6 +297,13 @@ def _derive_schema(template: _Template, file: OpenFile) -> FileSchema:
     file.index_names = schema.xindexes
     attributes = {name: file.encoded.attributes[name] for name in schema.attrs}
     return schema._replace(variables=variables, attrs=attributes)
+
+
+def _has_value_dependent_type(variable: VariableSchema) -> bool:
+    """xarray fits the length of strings to their values, and refines a unit of time for them."""
+    if variable.dtype.kind in "mM":
+        return np.datetime_data(variable.dtype)[0] != "ns"
+    return variable.dtype.kind == "U"
 
 
 def _has_same_type(original: VariableSchema, attributes: Mapping[Any, Any]) -> bool:

@@ -21,7 +21,9 @@ DEFAULT_FILL_VALUES = {
     "f4": 9.9692099683868690e36,
     "f8": 9.9692099683868690e36,
 }
-_RANGE_ATTRIBUTES = {"valid_range", "valid_min", "valid_max"}
+RANGE_ATTRIBUTES = ("valid_range", "valid_min", "valid_max")
+# A value may exceed its valid range by this fraction of the width because of rounding.
+_ROUNDING_MARGIN = 1e-4
 
 
 def list_declared_fill_values(
@@ -56,33 +58,40 @@ def find_valid_values(coordinate: xr.DataArray) -> NDArray[np.bool_]:
         is_valid &= values != np.float32(DEFAULT_FILL_VALUES["f4"])
     stored_type = np.dtype(encoding.get("dtype", values.dtype))
     default = DEFAULT_FILL_VALUES.get(stored_type.str[1:])
-    # A short type may use its whole range, so its default counts only where nothing else can mark
-    # an unwritten element. NetCDF exempts bytes, and in a sorted index each element is a value.
-    has_default = stored_type.itemsize > 2 or (
-        stored_type.itemsize == 2
-        and not (coordinate.dims == (coordinate.name,) and is_monotonic(values))
-        and "_FillValue" not in encoding.keys() | coordinate.attrs.keys()
-    )
-    if default is not None and has_default:
-        if is_packed:
-            is_valid &= ~np.isclose(stored, default, rtol=1e-6, atol=0.4)
-        else:
-            is_valid &= stored != np.asarray(default, stored_type)
-    if (is_outlier := find_outlier(coordinate, is_valid, margin=1)) is not None:
-        is_valid &= ~is_outlier
+    has_own_fill_value = "_FillValue" in encoding.keys() | coordinate.attrs.keys()
+    # Integers may use their whole range, so their default counts only where nothing else can mark
+    # an unwritten element. NetCDF exempts bytes, and in a sorted index each short one is a value.
+    is_sorted_index = coordinate.dims == (coordinate.name,) and is_monotonic(values)
+    if default is None or (
+        stored_type.kind != "f"
+        and (has_own_fill_value or stored_type.itemsize <= (2 if is_sorted_index else 1))
+    ):
+        return is_valid
+    if stored_type.kind == "f" and is_packed:
+        is_valid &= ~np.isclose(stored, default, rtol=1e-6)
+    elif stored_type.kind == "f" or values.dtype.kind != "f" and not is_packed:
+        is_valid &= stored != np.asarray(default, stored_type)
+    elif _resolves_integers(coordinate, default):
+        is_valid &= abs(stored - default) >= 0.5
     return is_valid
 
 
-def find_outlier(
-    coordinate: xr.DataArray, is_valid: NDArray[np.bool_], margin: float
-) -> NDArray[np.bool_] | None:
-    """Returns where the only value is that exceeds the valid range by `margin` times its width.
+def _resolves_integers(coordinate: xr.DataArray, stored_value: float) -> bool:
+    """Returns whether the decoded `stored_value` is distinct from its decoded neighbors."""
+    scale, offset = map(float, _get_packing(coordinate))
+    magnitude = max(abs(stored_value * scale), abs(stored_value * scale + offset))
+    float_type = coordinate.dtype.type if coordinate.dtype.kind == "f" else np.float64
+    return bool(2 * np.spacing(float_type(magnitude)) < abs(scale))
+
+
+def find_outlier(coordinate: xr.DataArray, is_valid: NDArray[np.bool_]) -> NDArray[np.bool_] | None:
+    """Returns where the only value is that exceeds the valid range. It may be a fill value.
 
     xarray ignores that range, so many files have a wrong one, such as that of the other convention
     for longitudes. Several values outside it are therefore no fill values.
     """
     attributes = coordinate.attrs
-    if not (attributes.keys() & _RANGE_ATTRIBUTES and coordinate.dtype.kind in "iuf"):
+    if not (attributes.keys() & RANGE_ATTRIBUTES and coordinate.dtype.kind in "iuf"):
         return None
     stored = _restore_stored_values(coordinate)
     if not (values := stored[is_valid]).size:
@@ -92,9 +101,27 @@ def find_outlier(
     if limits.shape != (2,) or limits.dtype.kind not in "iuf":
         return None
     lower, upper = limits.astype(float)
-    distance = margin * (upper - lower)
+    distance = _ROUNDING_MARGIN * (upper - lower)
     outliers = np.unique(values[(values < lower - distance) | (values > upper + distance)])
     return np.asarray(stored == outliers[0]) if outliers.size == 1 and lower < upper else None
+
+
+def find_constant_patches(values: NDArray[Any]) -> NDArray[np.bool_]:
+    """Returns where curvilinear `values` have an integer that fills a block of 2 x 2 points.
+
+    A grid has no such block, so that is probably an undeclared fill value. NEMO writes 0 or -1 for
+    the subdomains that it has left out.
+    """
+    if values.ndim < 2 or values.dtype.kind not in "iuf":
+        return np.zeros(values.shape, bool)
+    equal_rows = values[..., 1:, :] == values[..., :-1, :]
+    equal_columns = values[..., 1:] == values[..., :-1]
+    # The position of a fixed station is constant along the axis of time.
+    if equal_rows.all() or equal_columns.all():
+        return np.zeros(values.shape, bool)
+    is_corner = equal_rows[..., 1:] & equal_rows[..., :-1] & equal_columns[..., 1:, :]
+    candidates = np.unique(values[..., 1:, 1:][is_corner])
+    return np.isin(values, candidates[candidates == np.round(candidates)])
 
 
 def is_monotonic(values: NDArray[Any]) -> bool:

@@ -9,25 +9,21 @@ _Value = TypeVar("_Value")
 
 
 class ProcessLock:
-    """A lock of which each process has its own, also after `fork` or pickling."""
+    """A reentrant lock of which each process has its own, also after `fork` or pickling."""
 
     def __init__(self) -> None:
-        self._locks: dict[int, threading.Lock] = {}
+        self._locks: dict[int, threading.RLock] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         return ProcessLock, ()
 
-    def acquire(self, blocking: bool = True) -> bool:
-        return self._locks.setdefault(os.getpid(), threading.Lock()).acquire(blocking)
+    def get_lock(self) -> "threading.RLock":
+        """Returns the lock for a `with` statement.
 
-    def release(self) -> None:
-        self._locks[os.getpid()].release()
-
-    def __enter__(self) -> None:
-        self.acquire()
-
-    def __exit__(self, *_exception: object) -> None:
-        self.release()
+        Its methods are native. A signal handler could raise within those of a Python class or of a
+        generator, and leave it held.
+        """
+        return self._locks.setdefault(os.getpid(), threading.RLock())
 
 
 class CachedProperty(Generic[_Value]):

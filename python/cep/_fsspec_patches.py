@@ -2,22 +2,31 @@
 
 Each patched method ignores exceptions of any type, or every `ValueError`, so no choice of base
 classes can pass it. A patch changes only calls that reach cep. `test_failures_in_readers.py` fails
-if a release of fsspec no longer calls one.
+if a release of fsspec no longer calls one. The caches also get a lock, and checks of their content.
 """
 
 import functools
 from collections.abc import Callable
 from typing import Any
 
-from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    SimpleCacheFileSystem,
+    WholeFileCacheFileSystem,
+)
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.reference import LazyReferenceMapper, ReferenceFileSystem
 from fsspec.mapping import FSMap
 
-from cep.errors import InvalidRequestError
+from cep._arguments import is_latest, split_url
+from cep._fork import ProcessLock
+from cep.errors import InvalidRequestError, prevent_zarr_2_fill_values
 
 # fsspec has no annotations for its filesystems and results.
 # ruff: noqa: ANN401
+
+# The threads of a cache lose each other's entries in its metadata, and truncate each other's files.
+_CACHE_LOCK = ProcessLock()
 
 
 @functools.cache
@@ -27,6 +36,10 @@ def patch_fsspec() -> None:
         setattr(CachingFileSystem, name, _wrap_existence_check(name))
     for layer in (WholeFileCacheFileSystem, CachingFileSystem, ReferenceFileSystem):
         layer.cat = _wrap_cat(layer.cat)
+    for name in ("load_cache", "save_cache", "close_and_update"):
+        setattr(CachingFileSystem, name, _wrap_with_lock(getattr(CachingFileSystem, name)))
+    CachingFileSystem._open = _wrap_block_cache_open(CachingFileSystem._open)
+    SimpleCacheFileSystem._check_file = _wrap_alias_check(SimpleCacheFileSystem._check_file)
     FSMap.getitems = _wrap_getitems(FSMap.getitems)
     if hasattr(LazyReferenceMapper, "_load_one_key"):
         LazyReferenceMapper._load_one_key = _wrap_lookup(LazyReferenceMapper._load_one_key)
@@ -62,6 +75,53 @@ def _wrap_existence_check(name: str) -> Callable[..., bool]:
         return bool(original(self, path, **options))
 
     return check_path
+
+
+def _wrap_with_lock(original: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(original)
+    def call_locked(self: Any, *arguments: object, **options: object) -> object:
+        # The constructor loads the metadata before it has a filesystem.
+        if not _reads_cep(object.__getattribute__(self, "__dict__").get("fs")):
+            return original(self, *arguments, **options)
+        with _CACHE_LOCK.get_lock():
+            return original(self, *arguments, **options)
+
+    return call_locked
+
+
+def _wrap_block_cache_open(original: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(original)
+    def open_file(self: Any, path: str, *arguments: object, **options: object) -> object:
+        if not _reads_cep(self):
+            return original(self, path, *arguments, **options)
+        name = self.fs._strip_protocol(self._strip_protocol(path))
+        cached = self._check_file(name)
+        if not cached or cached[0]["blocks"] is not True:
+            # This also locates the file, so that no thread waits for the leader within the lock.
+            key = self.fs.ukey(name)
+            if cached and cached[0]["uid"] != key:
+                with prevent_zarr_2_fill_values():
+                    raise InvalidRequestError(
+                        f"the cache has blocks of other content of {name}; call its clear_cache"
+                    )
+        with _CACHE_LOCK.get_lock():
+            return original(self, path, *arguments, **options)
+
+    return open_file
+
+
+def _wrap_alias_check(original: Callable[..., object]) -> Callable[..., object]:
+    @functools.wraps(original)
+    def check_file(self: Any, path: str) -> object:
+        filesystem, url = self.fs, path
+        while isinstance(filesystem, DirFileSystem):
+            filesystem, url = filesystem.fs, filesystem._join(url)
+        if _reads_cep(filesystem) and is_latest(split_url(url)[0]):
+            # It raises an error that names the current version.
+            filesystem.ukey(url)
+        return original(self, path)
+
+    return check_file
 
 
 def _wrap_cat(original: Callable[..., object]) -> Callable[..., object]:

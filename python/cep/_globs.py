@@ -12,6 +12,25 @@ _INTEGER = re.compile(r"[0-9]+")
 _REAL_NUMBER = re.compile(r"[-+]?[0-9]+(\.[0-9]+)?([eE][-+]?[0-9]+)?")
 _SUFFIX = re.compile(r"[0-9]+([A-Za-z]*)")
 _DECIMAL_POINT = re.compile(r"[0-9][.,p]")
+_BRACKETS = re.compile(r"\[(?:![^/]|[^!/])[^]/]*\]")
+_SHELL_BRACKETS = re.compile(r"\[(\^.+|.*\[([:=.]).+\2)\]")
+_MONTHS = (
+    "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|"
+    "oct(ober)?|nov(ember)?|dec(ember)?"
+)
+_SEASONS = "djf|mam|jja|son|spring|summer|autumn|fall|winter"
+_WEEKDAYS = "mon(day)?|tue(sday)?|wed(nesday)?|thu(rsday)?|fri(day)?|sat(urday)?|sun(day)?"
+_CALENDAR_WORD = re.compile(f"(?i:{_MONTHS}|{_SEASONS}|{_WEEKDAYS})(?![a-z])")
+
+
+def check_brackets(pattern: str) -> None:
+    """Refuses brackets with which a shell and `cep get` select other names than Python's `glob`."""
+    for brackets in _BRACKETS.findall(pattern):
+        if _SHELL_BRACKETS.fullmatch(brackets):
+            raise InvalidRequestError(
+                f"the glob {pattern} has {brackets}, which a shell and Python read differently; "
+                "negate with [!a], list characters as in [0-9], or use glob.escape for a name"
+            )
 
 
 def normalize_pattern(pattern: str) -> str:
@@ -44,6 +63,8 @@ def sort_paths(paths: Iterable[str]) -> list[str]:
 
 def check_order(paths: Sequence[str]) -> None:
     """Refuses the result of `sort_paths` if another reading of the names gives another order."""
+    for left, right in pairwise(paths):
+        _check_calendar_words(left, right)
     # Numbers replace the text order only if they are comparable, unlike those of `6h` and `1d`.
     for left, right in pairwise(paths) if list(paths) != sorted(paths) else ():
         field = _count_equal_fields(left, right)
@@ -61,6 +82,21 @@ def check_order(paths: Sequence[str]) -> None:
         for (left, left_key), (right, right_key) in pairwise(zip(paths, keys, strict=True)):
             if left_key > right_key and _count_equal_fields(left, right) not in excluded_fields:
                 raise _build_order_error(left, right, reading)
+
+
+def _check_calendar_words(left: str, right: str) -> None:
+    """Refuses two paths with different months, seasons or weekdays that follow no distinct date."""
+    pairs = zip(_CALENDAR_WORD.finditer(left), _CALENDAR_WORD.finditer(right), strict=False)
+    for first, second in pairs:
+        if first[0].lower() != second[0].lower():
+            numbers = [_INTEGER.findall(item.string, 0, item.start()) for item in (first, second)]
+            if numbers[0] != numbers[1] and any(len(number) >= 4 for number in numbers[0]):
+                return
+            raise InvalidRequestError(
+                f"the order along concat_dim is ambiguous: {left} precedes {right}, but "
+                f"{first[0]!r} and {second[0]!r} may be parts of dates; pass url as a list in the "
+                "intended order"
+            )
 
 
 def _build_order_error(left: str, right: str, reading: str) -> InvalidRequestError:

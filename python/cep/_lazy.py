@@ -31,6 +31,10 @@ class SelectedArray(BackendArray):
         selection = PointSelection(self._array, items)
         return selection.assemble_values(load_arrays(self._array.files.storage, selection.requests))
 
+    def get_identity(self) -> tuple[object, ...]:
+        """Returns the files, the variable and the indexes, which determine the values."""
+        return self._array.files, self._array.name, self._key
+
     def _compose_key(self, positions: Sequence[Indexes | int]) -> list[Indexes | int]:
         items = iter(positions)
         return [i if isinstance(i, int) else _select_indexes(i, next(items)) for i in self._key]

@@ -21,6 +21,7 @@ NORTH_UNITS = re.compile(r"deg(rees?)?[_ ]?n(orth)?", re.IGNORECASE)
 _ANGLE_UNITS = re.compile(r"(arc_?|decimal[_ ]?)?deg|rad|°|$")
 _LENGTH_UNITS = re.compile(r"k?m|(kilo)?met(er|re)s?")
 _LONGITUDE_WORDS = {"lon", "lons", "longitude", "longitudes"}
+_LATITUDE_WORDS = {"lat", "lats", "latitude", "latitudes"}
 # A global grid may repeat a few columns as a halo.
 _MAX_HALO_COLUMN_COUNT, _MAX_HALO_DEGREES = 4, 40
 
@@ -43,7 +44,8 @@ def find_period(coordinate: xr.DataArray, label: slice) -> float | None:
         return None
     period = 2 * math.pi if re.match(r"\W*rad", units) else 360
     degrees = coordinate.values * np.float64(360 / period)
-    if _ANGLE_UNITS.match(units) and _fit_one_circle(degrees) and _repeat_few_columns(degrees):
+    is_plausible = _fit_one_circle(degrees) and not _may_be_column_numbers(degrees)
+    if _ANGLE_UNITS.match(units) and is_plausible:
         return period
     # A single value far from all longitudes may be an undeclared fill value, such as -999, and
     # values from -180 to 360 may mix two conventions.
@@ -84,7 +86,8 @@ def check_direction(
 ) -> None:
     """Refuses descending bounds of a longitude that have a second meaning besides eastward."""
     west, east = _get_bounds(label)
-    if west > east and ((descends := is_descending()) or (west - east) % period == 0):
+    is_full_circle = abs(math.remainder(west - east, period)) <= np.spacing(np.float32(period))
+    if west > east and ((descends := is_descending()) or is_full_circle):
         raise InvalidRequestError(
             f"{label} of the {'descending ' * descends}longitude {name!r} could mean the "
             f"values from {east} to {west} or all others; pass the lower bound first, as in "
@@ -117,7 +120,9 @@ def match_longitudes(
 def _get_bounds(label: slice) -> tuple[float, float]:
     """Returns the western and the eastern bound. A slice with a negative step runs westward."""
     start, stop = float(label.start), float(label.stop)
-    return (stop, start) if (label.step or 1) < 0 else (start, stop)
+    west, east = (stop, start) if (label.step or 1) < 0 else (start, stop)
+    # Bounds that differ only by rounding name one column.
+    return (east, west) if west > east and np.float32(west) == np.float32(east) else (west, east)
 
 
 def _find_tolerance(values: NDArray[np.float64], period: float) -> float:
@@ -138,6 +143,15 @@ def _is_sorted(values: NDArray[np.float64]) -> bool:
 
 def _get_attribute(coordinate: xr.DataArray, name: str) -> str:
     return str(coordinate.attrs.get(name, "")).strip().lower()
+
+
+def is_geographic(coordinate: xr.DataArray) -> bool:
+    """Returns whether the name or the attributes of `coordinate` say longitude or latitude."""
+    words = re.split(r"[^a-z]", str(coordinate.name).lower())
+    return _is_named_longitude(coordinate) or bool(
+        NORTH_UNITS.fullmatch(_get_attribute(coordinate, "units"))
+        or _LATITUDE_WORDS.intersection([*words, _get_attribute(coordinate, "standard_name")])
+    )
 
 
 def _is_named_longitude(coordinate: xr.DataArray) -> bool:
@@ -163,8 +177,11 @@ def _fit_one_circle(degrees: NDArray[np.float64]) -> bool:
     return bool(-limit <= lowest <= 360 and degrees.max() - lowest <= limit)
 
 
-def _repeat_few_columns(degrees: NDArray[np.float64]) -> bool:
-    """Distinguishes a halo from column numbers such as 1 to 384."""
+def _may_be_column_numbers(degrees: NDArray[np.float64]) -> bool:
+    """Distinguishes a global grid with a halo from column numbers such as 1 to 100 or 1 to 384."""
+    lowest, highest = degrees.min(), degrees.max()
+    if lowest in (0, 1) and 0 < highest - lowest < 359:
+        return np.array_equal(np.unique(degrees), np.arange(lowest, highest + 1))
     count = np.unique(degrees[degrees > degrees.min() + 360.001]).size
     # The halo of a curvilinear grid has other values in each row.
-    return bool(count <= max(_MAX_HALO_COLUMN_COUNT, degrees.size / 100))
+    return bool(count > max(_MAX_HALO_COLUMN_COUNT, degrees.size / 100))

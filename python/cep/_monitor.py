@@ -7,19 +7,21 @@ loss, because that can take a read of each file's metadata.
 import asyncio
 import json
 import logging
+import math
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from itertools import accumulate
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 from cep import _native
 from cep._arguments import convert_patterns, join_url, split_url
 from cep._asyncio import get_loop, run_operation
+from cep._formats import EncodedArray, Selection
+from cep._indexes import find_chunk_starts
 from cep._ranges import LazyRanges
-from cep._storage import ClusterStorage, Read
-from cep._tiles import TileSelection
+from cep._storage import ClusterStorage, Read, Storage, list_later_versions
 from cep.client import Client
 
 # A loss is logged unless it is shown within this time that the selection does not need it.
@@ -28,6 +30,18 @@ _CHECK_TIMEOUT_S = 2
 _MAX_CHUNK_COUNT = 100_000
 
 _PatternsByUrl: TypeAlias = dict[str, list[list[int]]]
+
+
+class TileSelection(NamedTuple):
+    """The `indexes` of a variable in one file."""
+
+    array: EncodedArray
+    indexes: Selection
+
+    def count_chunks(self) -> int:
+        """Returns 1 if single elements can be read."""
+        starts = map(find_chunk_starts, self.indexes, self.array.chunk_shape)
+        return math.prod(map(len, starts)) if math.prod(self.array.chunk_shape) > 1 else 1
 
 
 class _DeadlineStorage(ClusterStorage):
@@ -66,6 +80,16 @@ def monitor_availability(client: Client, selections: Sequence[TileSelection]) ->
     finally:
         for future in futures:
             future.cancel()
+
+
+def monitor_later_requests(
+    storage: Storage, reads: Sequence[Read], list_selections: Callable[[], list[TileSelection]]
+) -> AbstractContextManager[None]:
+    """Monitors the versions whose request `storage.iter_results` starts only after another one."""
+    if not isinstance(storage, ClusterStorage) or not (versions := list_later_versions(reads)):
+        return nullcontext()
+    selections = [item for item in list_selections() if split_url(item.array.url)[0] in versions]
+    return monitor_availability(storage.client, selections)
 
 
 async def _log_losses(client: Client, version: str, selections: list[TileSelection]) -> None:

@@ -14,7 +14,7 @@ import xarray as xr
 from xarray.core import indexing
 
 from cep._arguments import split_url
-from cep._combination import CombinedDataset
+from cep._combination import CombinedDataset, combine_files
 from cep._description import write_atomically
 from cep._files import DatasetOptions, FileSet
 from cep._lazy import wrap_array
@@ -25,7 +25,7 @@ from cep._tiles import TiledArray
 from cep._typed_json import decode_value, encode_value
 from cep.errors import InvalidRequestError
 
-_FORMAT_KEY, _FORMAT_VERSION = "cep_reader", 1
+_FORMAT_KEY, _FORMAT_VERSION = "cep_reader", 2
 _PREFIX = f'{{"{_FORMAT_KEY}":'.encode()
 _MAX_JSON_BYTES = 1 << 30
 _ARRAY_FIELDS = ("shape", "dtype", "chunk_shape", "conflict_remedy")
@@ -56,7 +56,7 @@ def load_dataset(storage: ClusterStorage, path: Path) -> CombinedDataset:
                 raise ValueError(f"it does not start with {_PREFIX.decode()}")
             fields = json.loads(content)
             version = fields.pop(_FORMAT_KEY)
-            if version == _FORMAT_VERSION:
+            if version in (1, _FORMAT_VERSION):
                 combined = _build_dataset(storage, {k: decode_value(v) for k, v in fields.items()})
         except (
             ArithmeticError,
@@ -72,11 +72,14 @@ def load_dataset(storage: ClusterStorage, path: Path) -> CombinedDataset:
             raise InvalidRequestError(
                 f"{path} is damaged, or was not written by DatasetReader.save: {error!r:.300}"
             ) from None
-    if version != _FORMAT_VERSION:
+    if version not in (1, _FORMAT_VERSION):
         raise InvalidRequestError(
-            f"{path} has format {version!r}; this release reads format {_FORMAT_VERSION}"
+            f"{path} has format {version!r}; this release reads formats 1 to {_FORMAT_VERSION}"
         )
     combined.files.check_digests(combined.files.options.urls)
+    if version == 1 and len(combined.files.options.urls) > 1:
+        # Format 1 has the types of the first file, which may have truncated the saved indexes.
+        return combine_files(combined.files)
     return combined
 
 
@@ -120,6 +123,7 @@ def _list_fields(combined: CombinedDataset) -> dict[str, object]:
         "placement_errors": combined.placement_errors,
         "variable_errors": combined.variable_errors,
         "unconfirmed_placement": placement and tuple(placement),
+        "mixed_range_names": combined.mixed_range_names,
     }
 
 
@@ -149,7 +153,8 @@ def _build_dataset(storage: ClusterStorage, fields: dict[str, Any]) -> CombinedD
     placement = fields["unconfirmed_placement"]
     errors = dict(fields["placement_errors"]), dict(fields["variable_errors"])
     unconfirmed = placement and UnconfirmedPlacement(*placement)
-    return CombinedDataset(files, dataset, arrays, True, *errors, unconfirmed)
+    mixed_range_names = list(fields.get("mixed_range_names", ()))
+    return CombinedDataset(files, dataset, arrays, True, *errors, unconfirmed, mixed_range_names)
 
 
 def _check_array(array: TiledArray, dimensions: tuple[object, ...]) -> None:

@@ -157,7 +157,7 @@ def _check_metadata(file_set: FileSet, files: Sequence[File], dimension: str) ->
     else:
         return {}
     metadata = _Metadata(file_set, files, dimension)
-    if metadata.find_labels({dimension}):
+    if metadata.find_labels({dimension}) and not metadata.is_counter(dimension):
         # A coordinate without time units may only count the records of each file.
         is_time = _has_time_units(metadata.variables[dimension])
         return metadata.find_conflicts(set() if is_time else metadata.named_times)
@@ -233,6 +233,13 @@ class _Metadata:
             for name, rows in reversed(self._load_tables(names).items())
             for index, cause in _find_conflicts(rows, self._dimension).items()
         }
+
+    def is_counter(self, name: Hashable) -> bool:
+        """Returns whether the label `name` numbers the indexes from 0 or 1, and has no dates."""
+        variable, rows = self.variables[name], self._tables[name]
+        if variable.dtype.kind not in "iuf" or _has_time_units(variable):
+            return False
+        return any(all(row.value == row.position + first for row in rows) for first in (0, 1))
 
     def is_model_time(self, name: Hashable) -> bool:
         """Returns whether the label `name` is named as a time, and has dates with a time of day."""

@@ -18,9 +18,6 @@ from cep import _longitudes
 from cep._fill_values import find_outlier, find_valid_values, is_monotonic
 from cep.errors import InvalidRequestError
 
-# A value may exceed its valid range by this fraction of the width because of rounding.
-_ROUNDING_MARGIN = 1e-4
-
 
 def build_locator(labels: NDArray[Any]) -> xr.DataArray:
     """Returns the position of each of the one-dimensional `labels`, indexed by them."""
@@ -44,7 +41,7 @@ def search_slice(coordinate: xr.DataArray, label: slice, has_index: bool) -> NDA
         )
     if period := _longitudes.find_period(valid, label):
         _longitudes.check_direction(coordinate.name, label, period, is_descending)
-        if is_axis:
+        if has_index and is_axis or label.step is not None:
             selected = _longitudes.search_longitudes(valid, label, period)
         else:
             selected = np.flatnonzero(_longitudes.match_longitudes(valid.values, label, period)[0])
@@ -55,7 +52,7 @@ def search_slice(coordinate: xr.DataArray, label: slice, has_index: bool) -> NDA
         if coordinate.ndim == 1 and (label.start is None or label.stop is None):
             _check_against_xarray(valid, label, selected)
     positions = selected if is_complete else np.flatnonzero(is_valid)[selected]
-    is_outlier = None if is_axis else find_outlier(coordinate, is_valid, _ROUNDING_MARGIN)
+    is_outlier = None if is_axis else find_outlier(coordinate, is_valid)
     if is_outlier is not None and is_outlier.flat[positions].any():
         raise InvalidRequestError(
             f"{label} matches {coordinate.values[is_outlier][0]}, the only value of "

@@ -9,7 +9,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from functools import partial
-from typing import NamedTuple, Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias, TypeVar
 
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
 from cep._asyncio import get_loop, run_operation, wait_for_operations
@@ -21,6 +21,7 @@ from cep.client import Client, get_cached_size, iter_stream, read_with_block, tr
 _METADATA_BLOCK_BYTES = 8 * 1024
 
 IndexedResults: TypeAlias = Generator[tuple[int, bytes | None], None, None]
+_Result = TypeVar("_Result")
 
 
 class Read(NamedTuple):
@@ -54,17 +55,14 @@ class StorageFile(io.RawIOBase):
 
         return StorageFile(fetch_range, self.size)
 
-    @contextmanager
-    def raise_interrupts(self) -> Iterator[None]:
-        """Raises an interrupt that a finalizer has ignored at each later read, and on exit."""
+    def call_interruptibly(self, function: Callable[[], _Result]) -> _Result:
+        """Raises an interrupt that a finalizer has ignored at each later read, and on return."""
         try:
-            with _collect_interrupts(self._interrupts):
-                yield
+            return _collect_interrupts(function, self._interrupts)
         finally:
             if self._interrupts:
-                interrupt = self._interrupts[0]
-                self._interrupts.clear()
-                raise interrupt
+                interrupts, self._interrupts = self._interrupts, []
+                raise interrupts[0]
 
     @contextmanager
     def provide_range(self, start: int, content: bytes) -> Iterator[None]:
@@ -106,15 +104,14 @@ class StorageFile(io.RawIOBase):
         return len(content)
 
 
-@contextmanager
-def _collect_interrupts(errors: list[BaseException]) -> Iterator[None]:
-    """Appends to `errors` what a signal handler raises within a finalizer, where Python ignores it.
+def _collect_interrupts(function: Callable[[], _Result], errors: list[BaseException]) -> _Result:
+    """Calls `function`, and appends to `errors` what a signal handler raises within a finalizer.
 
-    h5py runs a finalizer right after most calls of HDF5, and so whenever a signal arrives in one.
+    Python ignores such an exception. h5py runs a finalizer right after most calls of HDF5, and so
+    whenever a signal arrives in one.
     """
     if threading.current_thread() is not threading.main_thread():
-        yield
-        return
+        return function()
     previous_hook = sys.unraisablehook
 
     def handle_exception(event: "sys.UnraisableHookArgs") -> None:
@@ -125,7 +122,7 @@ def _collect_interrupts(errors: list[BaseException]) -> Iterator[None]:
 
     try:
         sys.unraisablehook = handle_exception
-        yield
+        return function()
     finally:
         sys.unraisablehook = previous_hook
 
@@ -220,22 +217,37 @@ class ClusterStorage:
                         yield index, _check_result(reads[index], results.pop())
 
 
-def _group_reads(reads: Sequence[Read]) -> list[tuple[str, dict[int, NativeRead]]]:
-    """Returns the version of each request, and its reads by their index."""
-    batches: dict[tuple[str, int], dict[int, NativeRead]] = defaultdict(dict)
+def list_later_versions(reads: Sequence[Read]) -> set[str]:
+    """Returns the versions of all requests for `reads` but the first."""
+    return {version for version, _ in _split_reads(reads)[1:]}
+
+
+def _split_reads(reads: Sequence[Read]) -> list[tuple[str, list[int]]]:
+    """Returns the version of each request, and the indexes of its reads."""
+    batches: dict[tuple[str, int], list[int]] = defaultdict(list)
     batch_index = batch_pattern_count = 0
     for index, read in enumerate(reads):
-        version, path = split_url(read.url)
         pattern_count = 1 if read.patterns is None else len(read.patterns)
         batch_pattern_count += pattern_count
         if batch_pattern_count > MAX_REQUEST_PATTERN_COUNT:
             batch_index, batch_pattern_count = batch_index + 1, pattern_count
-        batches[version, batch_index][index] = (
-            build_slice_read(path, read.start, read.end)
-            if read.patterns is None
-            else build_pattern_read(path, read.patterns)
-        )
+        batches[split_url(read.url)[0], batch_index].append(index)
     return [(version, batch) for (version, _), batch in batches.items()]
+
+
+def _group_reads(reads: Sequence[Read]) -> list[tuple[str, dict[int, NativeRead]]]:
+    """Returns the version of each request, and its reads by their index."""
+    return [
+        (version, {index: _build_native_read(reads[index]) for index in indexes})
+        for version, indexes in _split_reads(reads)
+    ]
+
+
+def _build_native_read(read: Read) -> NativeRead:
+    _, path = split_url(read.url)
+    if read.patterns is None:
+        return build_slice_read(path, read.start, read.end)
+    return build_pattern_read(path, read.patterns)
 
 
 def _check_result(read: Read, result: bytes | Exception) -> bytes | None:

@@ -29,6 +29,7 @@ from cep._indexes import (
     shift_indexes,
     split_key,
 )
+from cep._monitor import TileSelection, monitor_later_requests
 from cep._storage import IndexedResults, Read, Storage, execute_reads, start_reads
 from cep._tile_table import TileTable
 from cep._times import mask_missing_times
@@ -240,7 +241,10 @@ def load_arrays(storage: Storage, requests: Sequence[ArrayRequest]) -> list[NDAr
         _decode_blocks(blocks, _drain_results(_execute_distinct_reads(storage, reads)))
     else:
         window_bytes = np.clip(total_bytes * _WINDOW_SHARE, _MIN_WINDOW_BYTES, _MAX_WINDOW_BYTES)
-        with closing(storage.iter_results(reads, int(window_bytes))) as contents:
+        with (
+            monitor_later_requests(storage, reads, lambda: list_tile_selections(requests)),
+            closing(storage.iter_results(reads, int(window_bytes))) as contents,
+        ):
             _decode_blocks(blocks, contents)
     return [result.get_values() for result in results]
 
@@ -309,18 +313,6 @@ def find_selected_files(request: ArrayRequest) -> NDArray[np.intp]:
     array, key = request
     axes = [_Axis(indexes).ascending for indexes in split_key(key)[0]]
     return array.tiles.file_indexes[array.tiles.find_rows(axes)]
-
-
-class TileSelection(NamedTuple):
-    """The `indexes` of a variable in one file."""
-
-    array: EncodedArray
-    indexes: Selection
-
-    def count_chunks(self) -> int:
-        """Returns 1 if single elements can be read."""
-        starts = map(find_chunk_starts, self.indexes, self.array.chunk_shape)
-        return math.prod(map(len, starts)) if math.prod(self.array.chunk_shape) > 1 else 1
 
 
 def list_tile_selections(requests: Iterable[ArrayRequest]) -> list[TileSelection]:

@@ -1,4 +1,4 @@
-"""Corrects how xarray's own engines use the files of the filesystem under dask."""
+"""Corrects how xarray uses the datasets and files of cep under dask."""
 
 # The state and the files of a manager have no annotations.
 # ruff: noqa: ANN401
@@ -13,26 +13,43 @@ from typing import Any
 from cep.errors import CepError
 
 
-def separate_alias_names() -> None:
-    """Gives each open of `NAME@latest` its own dask names. Call it while the file is opened.
+def bind_dask_names() -> None:
+    """Makes the dask names of an opened dataset differ if its values may. Call it during the open.
 
-    xarray names an array after its URL and a local file's modification time. A computation with two
-    versions of the alias would get the values of one.
+    xarray names an array after the arguments of `open_dataset`. Those do not identify the content
+    behind an alias, a glob or a name in another cluster, nor the values of a lazy indexer.
     """
     module = sys.modules.get("xarray.backends.api")
-    if hasattr(module, "_get_mtime"):
-        _patch_modification_time(module)
+    if hasattr(module, "_chunk_ds"):
+        _patch_chunking(module)
 
 
 @functools.cache
-def _patch_modification_time(module: Any) -> None:
-    get_time = module._get_mtime
+def _patch_chunking(module: Any) -> None:
+    chunk_dataset = module._chunk_ds
 
-    def get_token(source: Any) -> Any:
-        is_alias = isinstance(source, str) and "cep://" in source and "@latest" in source
-        return uuid.uuid4().hex if is_alias else get_time(source)
+    @functools.wraps(chunk_dataset)
+    def chunk_with_token(dataset: Any, source: Any, *arguments: Any, **tokens: Any) -> Any:
+        if selections := list(_iter_selections(dataset)):
+            tokens["cep_token"] = selections[0][0], [item[1:] for item in selections]
+        elif isinstance(source, str) and "cep://" in source:
+            # Another engine does not tell which content it has opened.
+            tokens["cep_token"] = uuid.uuid4().hex
+        return chunk_dataset(dataset, source, *arguments, **tokens)
 
-    module._get_mtime = get_token
+    module._chunk_ds = chunk_with_token
+
+
+def _iter_selections(dataset: Any) -> Iterator[Any]:
+    """Yields the `get_identity` of each `SelectedArray` within the wrappers of xarray."""
+    from xarray.core import indexing
+
+    for variable in dataset.variables.values():
+        array = variable._data
+        while isinstance(array, indexing.ExplicitlyIndexed) and hasattr(array, "array"):
+            array = array.array
+        if hasattr(array, "get_identity"):
+            yield array.get_identity()
 
 
 def defer_open_errors() -> None:

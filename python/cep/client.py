@@ -376,6 +376,15 @@ def get_cached_size(client: Client, url: str) -> int | None:
     return client.binding.stat(*split_url(url), True).wait()[1]
 
 
+def check_digest(version: str, digest: str, expected: str) -> None:
+    """Refuses a `version` whose content is not the one with which something was opened."""
+    if digest != expected:
+        raise InvalidRequestError(
+            f"version {version} has the digest {digest}, but was opened with the digest "
+            f"{expected}; open it again from its URL"
+        )
+
+
 def try_read(client: Client, url: str, start: int, end: int) -> bytes | None:
     """Like `Client.read`, but returns None as soon as the holders have failed."""
     version, path = split_url(url)

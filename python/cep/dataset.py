@@ -139,8 +139,7 @@ class DatasetReader:
         self.close()
 
     def __dask_tokenize__(self) -> object:
-        files = self._combined.files
-        return type(self).__name__, files.digests, vars(files.options)
+        return type(self).__name__, self._combined.files.__dask_tokenize__()
 
     @property
     def variables(self) -> dict[Hashable, VariableSchema]:

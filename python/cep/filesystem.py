@@ -7,10 +7,13 @@ import asyncio
 import datetime
 import errno
 import fcntl
+import fnmatch
+import glob
 import hashlib
 import inspect
 import os
 import tempfile
+import uuid
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -22,6 +25,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.config import conf as fsspec_settings
 from fsspec.spec import AbstractFileSystem, make_instance
 
+from cep import _native
 from cep._arguments import (
     NativeRead,
     PathArgument,
@@ -34,8 +38,8 @@ from cep._arguments import (
 from cep._asyncio import get_loop, run_operation
 from cep._file import CepFile, SmallReadCache
 from cep._fsspec_patches import omit_absent_files, patch_fsspec
-from cep._globs import match_path, normalize_pattern
-from cep._xarray_patches import separate_alias_names
+from cep._globs import check_brackets, match_path, normalize_pattern
+from cep._xarray_patches import bind_dask_names
 from cep.client import Client
 from cep.errors import (
     CepError,
@@ -68,6 +72,7 @@ class _ConfiguredType(type(AsyncFileSystem)):  # type: ignore[misc]
 
     def __call__(cls, config: PathArgument | None = None, **options: Any) -> Any:
         patch_fsspec()
+        bind_dask_names()
         return _ConfiguredType.get_instance(cls, config, **options)
 
     def get_instance(cls, config: PathArgument | None = None, **options: Any) -> Any:
@@ -194,14 +199,33 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     async def _ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
         version, name = split_url(path)
         if version:
-            with _report_version_as_path(self.client, path):
-                version = await self._resolve_version(version)
-                listing = self.client.binding.list_directory(version, name, False)
-                entries = [_describe_entry(version, *row) for row in await run_operation(listing)]
+            try:
+                with _report_version_as_path(self.client, path):
+                    version = await self._resolve_version(version)
+                    listing = self.client.binding.list_directory(version, name, False)
+                    rows = await run_operation(listing)
+            except PathNotFoundError as error:
+                await self._check_never_published(version, error.__cause__)
+                raise
+            entries = [_describe_entry(version, *row) for row in rows]
         else:
             versions = await run_operation(self.client.binding.list_versions())
             entries = [_describe_entry(version, "", None) for version, seal, _ in versions if seal]
         return entries if detail else [entry["name"] for entry in entries]
+
+    async def _check_never_published(self, version: str, cause: BaseException | None) -> None:
+        """Raises the `cause` of a failed listing if `version` is open or removed.
+
+        `find`, `walk` and `glob` would report an absent directory as one without files.
+        """
+        if not isinstance(cause, VersionNotFoundError):
+            return
+        with prevent_zarr_2_fill_values():
+            if isinstance(cause, VersionRemovedError):
+                raise cause from None
+            versions = await run_operation(self.client.binding.list_versions())
+            if any(name == version for name, _, _ in versions):
+                raise cause from None
 
     def glob(
         self, path: str, maxdepth: int | None = None, include_hidden: bool = False, **options: Any
@@ -219,7 +243,21 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
         return {item: matches[item] for item in paths} if isinstance(matches, dict) else paths
 
     async def _glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
-        return await super()._glob(await self._resolve_pattern(path), maxdepth, **options)
+        pattern = os.fspath(await self._resolve_pattern(path))
+        check_brackets(pattern)
+        version, name = split_url(pattern)
+        if not name or not glob.has_magic(version) or "**" in version:
+            return await super()._glob(pattern, maxdepth, **options)
+        # fsspec would list every version, also those that the credential may not read.
+        matches: dict[str, Any] = {}
+        suffix, has_details = "/" if pattern.endswith("/") else "", options.pop("detail", False)
+        for candidate in await self._ls("", detail=False):
+            if fnmatch.fnmatchcase(candidate, version):
+                own_pattern = join_url(candidate, name) + suffix
+                with suppress(VersionRemovedError):
+                    matches |= await super()._glob(own_pattern, maxdepth, detail=True, **options)
+        matches = dict(sorted(matches.items()))
+        return matches if has_details else list(matches)
 
     async def _resolve_pattern(self, pattern: str) -> str:
         version, _ = split_url(pattern)
@@ -361,7 +399,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
                 await self._get_file(rpath, file)
         elif info["size"] <= _MAX_BUFFERED_FILE_BYTES:
             content = await self._cat_file(rpath)
-            await asyncio.to_thread(Path(lpath).write_bytes, content)
+            await asyncio.to_thread(_replace_file, Path(lpath), content)
         else:
             with prevent_zarr_2_fill_values():
                 await self._download_file(rpath, Path(lpath).resolve())
@@ -396,14 +434,15 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             _refuse_write(path)
         if (cache_type, options.get("block_size")) == _XARRAY_DEFAULT_CACHE:
             cache_type, options["block_size"] = SmallReadCache.name, None
-        if is_latest(split_url(path)[0]):
-            separate_alias_names()
+        bind_dask_names()
         with prevent_zarr_2_fill_values():
             path = self.client.resolve_url(path)
             info = self._stat_path(path)
+            digest = self.client.binding.get_digest(*split_url(path)).wait()
         if info["type"] == "directory":
             raise PathIsDirectoryError(f"{path!r} is a directory")
-        return CepFile(self, path, cache_type=cache_type, size=info["size"], **options)
+        options |= {"cache_type": cache_type, "size": info["size"]}
+        return CepFile(self, path, digest=digest, **options)
 
     # Every modification ends in this method.
 
@@ -450,12 +489,15 @@ def _report_version_as_path(client: Client, path: str) -> Iterator[None]:
     with prevent_zarr_2_fill_values():
         # An unpickled client may lack a configuration, which says nothing about the version.
         _ = client.binding
+        version, name = split_url(path)
         try:
             yield
         except InvalidRequestError as error:
-            if isinstance(error, VersionRemovedError) and split_url(path)[1]:
+            if isinstance(error, VersionRemovedError) and name:
                 raise
-            raise PathNotFoundError(str(error)) from None
+            if not isinstance(error, VersionNotFoundError) and _native.is_version_name(version):
+                raise
+            raise PathNotFoundError(str(error)) from error
 
 
 @contextmanager
@@ -466,6 +508,19 @@ def _explain_unknown_version() -> Iterator[None]:
     except VersionNotFoundError as error:
         if not isinstance(error, VersionRemovedError):
             raise VersionNotFoundError(f"{error}; {_READ_ONLY_MESSAGE}") from None
+        raise
+
+
+def _replace_file(path: Path, content: bytes) -> None:
+    """Makes `path` appear whole, since fsspec's caches take its existence for completeness."""
+    path = path.resolve()
+    temporary = path.with_name(f".cep-{uuid.uuid4().hex}")
+    try:
+        temporary.write_bytes(content)
+        temporary.replace(path)
+    except BaseException:
+        with suppress(OSError):
+            temporary.unlink()
         raise
 
 

@@ -3,6 +3,7 @@
 # The options of `xarray.decode_cf` are passed through.
 # ruff: noqa: ANN401
 
+import glob
 import hashlib
 import os
 import uuid
@@ -20,7 +21,14 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from cep._arguments import PathArgument, convert_patterns, expand_path, is_latest, split_url
+from cep._arguments import (
+    NativePattern,
+    PathArgument,
+    convert_patterns,
+    expand_path,
+    is_latest,
+    split_url,
+)
 from cep._combination import open_combined_dataset
 from cep._description import (
     FORMAT_VERSION,
@@ -38,7 +46,7 @@ from cep._recording import OutputStorage, RecordingStorage
 from cep._tiles import plan_blocks
 from cep.client import Client, Download
 from cep.dataset import expand_urls, list_names, list_urls
-from cep.errors import InvalidRequestError, VersionRemovedError
+from cep.errors import InvalidRequestError
 from cep.filesystem import CepFileSystem, get_shared_filesystem
 
 # Each open output has a descriptor. Beyond this count, the least recently read one is opened again.
@@ -82,11 +90,14 @@ def download_dataset(
     binding = filesystem.client.binding
     plan_file = PlanFile(path, [binding.get_authority(), selection, indexers])
     is_rerun = not overwrite and os.path.exists(f"{path}.cep/request")
-    # `NAME@latest` keeps its version only until the download is complete.
-    has_alias = any(is_latest(split_url(item)[0]) for item in items)
-    may_use_plan = not has_alias or os.path.exists(f"{path}.cep/payload")
+    # `NAME@latest` or a glob of versions keeps its version only while its request is unfinished.
+    versions = {split_url(item)[0] for item in items}
+    may_change = any(is_latest(version) or glob.has_magic(version) for version in versions)
     try:
-        stored_plan = plan_file.load_plan() if may_use_plan else None
+        stored_plan = plan_file.load_plan()
+        if stored_plan and may_change:
+            is_unfinished = binding.is_download_unfinished(*_build_query(stored_plan), path).wait()
+            stored_plan = stored_plan if is_unfinished else None
         plan = stored_plan or _plan_download(filesystem, selection, indexers)
         _check_description(path, plan.description.selection, overwrite)
         # A state directory would make a file of the user look like an earlier output.
@@ -160,9 +171,7 @@ def _plan_download(
                     # Only reading such values shows where they lie.
                     block.plan.extract_values([])
         patterns = storage.build_selection()
-    digests = {entry.name: entry.digest for entry in filesystem.client.list_versions()}
-    if (digest := digests.get(version)) is None:
-        raise VersionRemovedError(f"version {version} was removed")
+    digest = storage.find_digests(urls)[version]
     resolved = replace(selection, urls=urls, indexes=indexes)
     description = Description(digest, resolved, storage.listing, stored_format or FORMAT_VERSION)
     arrays = (combined.arrays[name] for name in requests.keys() & combined.dataset.data_vars)
@@ -174,9 +183,14 @@ def _plan_download(
     return DownloadPlan(patterns, description, placements)
 
 
-def _execute_plan(client: Client, plan: DownloadPlan, path: str, overwrite: bool) -> Download:
+def _build_query(plan: DownloadPlan) -> tuple[str, list[tuple[str, list[NativePattern]]]]:
+    """Returns the version of `plan`, and the patterns of each path."""
     version = split_url(plan.description.selection.urls[0])[0]
-    patterns = [(name, convert_patterns(patterns)) for name, patterns in plan.patterns.items()]
+    return version, [(name, convert_patterns(items)) for name, items in plan.patterns.items()]
+
+
+def _execute_plan(client: Client, plan: DownloadPlan, path: str, overwrite: bool) -> Download:
+    version, patterns = _build_query(plan)
     summary = Download(*client.binding.download_patterns(version, patterns, path, overwrite).wait())
     if read_index(path)["digest"] != plan.description.digest:
         raise InvalidRequestError(
@@ -250,7 +264,7 @@ class _OutputHandle:
         return _get_handle, (self._path, self._description_hash, self._key)
 
     def open(self) -> _Output:
-        with self._lock:
+        with self._lock.get_lock():
             output = _OPEN_OUTPUTS.get(self._key) or _Output(self._path, self._description_hash)
             _OPEN_OUTPUTS[self._key] = output
         # Another thread may have removed the entry. An evicted output ends with its last read.

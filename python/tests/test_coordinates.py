@@ -1,5 +1,6 @@
 """The conversion of coordinate ranges to indexes."""
 
+import itertools
 import random
 from collections.abc import Sequence
 
@@ -99,6 +100,11 @@ def test_curvilinear_ranges(sign: int, label: slice, expected: list[int] | str) 
         (range(1, 385), slice(1, 370), range(1, 371)),
         (range(1, 385), slice(0, 100), None),
         (range(1, 721), slice(700, 20), None),
+        (range(1, 101), slice(300, 400), None),
+        (range(350), slice(-20, 20), None),
+        (range(1, 101), slice(-20, 20), range(1, 21)),
+        (range(1, 361), slice(-1, 1), [1, 359, 360]),
+        ([-180, 0, 170, 180], slice(160, 200), [-180, 170, 180]),
         (range(-2, 363), slice(0, 361), range(362)),
         (range(-2, 363), slice(358, 1), range(358, 362)),
         ([10, -999, 85, 350], slice(70, 90), [85]),
@@ -127,10 +133,13 @@ def test_short_default_fill_value_is_valid_in_an_index(dimension: str, expected:
 @pytest.mark.parametrize(
     "limits", [{"valid_range": [-180, 180]}, {"valid_min": 0, "valid_max": 360}]
 )
-def test_value_far_outside_the_valid_range_is_a_fill_value(limits: dict[str, object]) -> None:
-    coordinate = xr.Variable("x", [10, -999, 85, 350, -999], limits)
-    assert select_values(coordinate, "lon", slice(-20, 90)) == [10, 85, 350]
-    assert select_values(coordinate, "lon", slice(None, 50)) == [10]
+def test_value_far_outside_the_valid_range_is_never_dropped(limits: dict[str, object]) -> None:
+    coordinate = xr.Variable("x", [10, -999, 85, 150, -999], limits)
+    assert select_values(coordinate, "lon", slice(0, 90)) == [10, 85]
+    with pytest.raises(InvalidRequestError, match="may be a fill value"):
+        select_values(coordinate, "lon", slice(None, 50))
+    index = xr.Variable("z", [0, 10, 9999], limits)
+    assert select_values(index, "z", slice(5, None)) == [10, 9999]
 
 
 def test_nearest_value_is_no_fill_value() -> None:
@@ -296,7 +305,8 @@ def test_unwritten_element_of_a_packed_index_never_matches() -> None:
 )
 def test_valid_range_may_have_one_limit(limits: dict[str, int], fill_value: int) -> None:
     coordinate = xr.Variable("x", [10, fill_value, 85, 350], limits)
-    assert select_values(coordinate, "lon", slice(-np.inf, np.inf)) == [10, 85, 350]
+    with pytest.raises(InvalidRequestError, match="may be a fill value"):
+        select_values(coordinate, "lon", slice(-np.inf, np.inf))
 
 
 def test_single_value_near_the_valid_range_is_ambiguous() -> None:
@@ -316,3 +326,60 @@ def test_reversed_slice_of_a_descending_curvilinear_longitude_is_rejected() -> N
     assert list(find_indexes(dataset, {"nav_lon": slice(90, 180)}, {})["x"]) == [1, 2]
     with pytest.raises(InvalidRequestError, match="descending longitude"):
         find_indexes(dataset, {"nav_lon": slice(180, 90)}, {})
+
+
+@pytest.mark.parametrize("dtype", ["i4", "u4", "i8"])
+@pytest.mark.parametrize("scale", [np.float32(0.5), 0.5, None])
+def test_neighbors_of_the_default_fill_value_are_valid(dtype: str, scale: float | None) -> None:
+    neighbor = {"i4": -(2**31) + 2, "u4": 2**32 - 2, "i8": -(2**63) + 3}[dtype]
+    attributes = {"scale_factor": scale} if scale else {"missing_value": np.array(7, dtype)}
+    stored = xr.Variable("x", np.array([1, neighbor, 2], dtype), attributes)
+    coordinate = xr.decode_cf(xr.Dataset({"z": stored})).z.variable
+    assert len(select_values(coordinate, "z", slice(-np.inf, np.inf))) == 3
+
+
+def test_declared_fill_value_replaces_the_default_of_integers() -> None:
+    attributes = {"scale_factor": 0.5, "_FillValue": np.int32(-(2**31))}
+    stored = xr.Variable("x", np.array([-(2**31) + 1, -(2**31), 2], "i4"), attributes)
+    coordinate = xr.decode_cf(xr.Dataset({"z": stored})).z.variable
+    assert select_values(coordinate, "z", slice(-np.inf, np.inf)) == [-(2**30) + 0.5, 1]
+
+
+def test_bounds_that_differ_by_rounding_do_not_wrap() -> None:
+    coordinate = xr.Variable("lon", np.array([0.1, 180.1, 357.1, 358.1], "f4"))
+    assert select_values(coordinate, "lon", slice(np.float32(357.1), 357.1)) == [np.float32(357.1)]
+    with pytest.raises(InvalidRequestError, match="could mean"):
+        select_values(coordinate, "lon", slice(np.float32(357.1), -2.9))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_masks_with_common_dimensions_intersect_in_any_order(seed: int) -> None:
+    generator, sizes = np.random.default_rng(seed), {"t": 3, "s": 2, "y": 4, "x": 5}
+    names = generator.choice(["t", "yx", "tyx", "syx", "sy"], 3, replace=False).tolist()
+    coordinates = {
+        f"c_{name}": (list(name), generator.random([sizes[item] for item in name]))
+        for name in names
+    }
+    dataset, dimensions = xr.Dataset(coords=coordinates), set("".join(names))
+    masks = [dataset.variables[name] <= 0.6 for name in coordinates]
+    points = masks[0] & masks[1] & masks[2]
+    for order in itertools.permutations(coordinates):
+        indexes = find_indexes(dataset, dict.fromkeys(order, slice(-1, 0.6)), {})
+        assert all(map(len, indexes.values())) == bool(points.any())
+        for name in dimensions if points.any() else ():
+            expected = np.flatnonzero(points.any(list(dimensions - {name})).values)
+            assert list(indexes[name]) == expected.tolist()
+
+
+@pytest.mark.parametrize("fill_value", [0, -1])
+def test_slice_that_depends_on_an_omitted_subdomain_is_refused(fill_value: int) -> None:
+    longitudes, latitudes = np.meshgrid(np.arange(-25.0, 30, 10), np.arange(-5.0, 50, 10))
+    longitudes[4:, 4:] = latitudes[4:, 4:] = fill_value
+    dataset = xr.Dataset(
+        coords={"nav_lon": (("y", "x"), longitudes), "nav_lat": (("y", "x"), latitudes)}
+    )
+    with pytest.raises(InvalidRequestError, match="may be an undeclared fill value"):
+        find_indexes(dataset, {"nav_lat": slice(-10, 10)}, {})
+    assert list(find_indexes(dataset, {"nav_lat": slice(-10, 60)}, {})["y"]) == list(range(6))
+    box = {"nav_lat": slice(-10, 10), "nav_lon": slice(10, 30)}
+    assert find_indexes(dataset, box, {}) == {"y": range(2), "x": range(4, 6)}

@@ -3,12 +3,13 @@
 import glob
 import os
 import random
+import uuid
 from pathlib import Path
 
 import fsspec
 import pytest
 import xarray as xr
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, run_command
 from test_differential import SEEDS
 
 import cep
@@ -17,7 +18,7 @@ from cep import _globs
 NAMES = ["a", "b", ".a", "ab", "a1", "a.nc", ".b.nc", "[a]", "^", "!", "a-b", "é", "A"]
 PATTERNS = [
     *("*", "*", "**", "**", "?", "??", "a*", "*.nc", ".*", "*a*", "a**", "**.nc", ".", "a", ".a"),
-    *("[ab]", "[!a]", "[^a]", "[a-b]*", "[.]a", "[[]a]", "[a", "?a", "[!.]*", "[b-a]"),
+    *("[ab]", "[!a]", "[a^]", "[a-b]*", "[.]a", "[[]a]", "[a", "?a", "[!.]*", "[b-a]"),
 ]
 
 
@@ -158,3 +159,42 @@ def test_parent_directory_in_a_glob_is_refused(
     version = cluster.publish_files({"a/1.nc": b"", "2.nc": b""})
     with pytest.raises(cep.InvalidRequestError, match="pass a pattern without"):
         filesystem.glob(f"{version}/a/../*.nc")
+
+
+@pytest.mark.parametrize("brackets", ["[^a]", "[[:digit:]]", "[![:alpha:]]", "[x[:digit:]]"])
+def test_brackets_that_a_shell_reads_differently_are_refused(
+    cluster: LocalCluster, filesystem: cep.CepFileSystem, brackets: str
+) -> None:
+    version = cluster.publish_files({"a": b"", "1": b"", brackets: b""})
+    for read in (filesystem.glob, filesystem.cat, cep.read_dataset):
+        with pytest.raises(cep.InvalidRequestError, match="a shell and Python read differently"):
+            read(f"{version}/{brackets}*")
+    assert filesystem.glob(glob.escape(f"{version}/{brackets}")) == [f"{version}/{brackets}"]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [["jan", "feb"], ["2020_January", "2020_April"], ["apr2020", "aug2020"], ["DJF", "JJA"]],
+)
+def test_calendar_words_have_no_order(names: list[str]) -> None:
+    with pytest.raises(cep.InvalidRequestError, match="may be parts of dates"):
+        _globs.check_order(_globs.sort_paths(f"run@v1/sst_{name}.nc" for name in names))
+    _globs.check_order(["run@v1/2020-01-jan.nc", "run@v1/2020-02-feb.nc", "run@v1/2021-feb.nc"])
+
+
+def test_open_or_removed_version_is_not_listed_as_empty(
+    cluster: LocalCluster, filesystem: cep.CepFileSystem
+) -> None:
+    name, removed = uuid.uuid4().hex, cluster.publish_files({"a": b"a"})
+    run_command("rm", removed)
+    cluster.client.publish(
+        f"{name}@open", cluster.write_files({"a": b"a"}), cluster.get_node_directory(0)
+    )
+    for version in (f"{name}@open", removed):
+        assert not filesystem.exists(version)
+        for pattern in (f"{version}/*", f"{version}/**"):
+            with pytest.raises(cep.VersionNotFoundError):
+                filesystem.glob(pattern)
+        with pytest.raises(cep.VersionNotFoundError):
+            filesystem.find(version)
+    assert filesystem.find(f"{name}@unknown") == filesystem.glob(f"{name}@*/a") == []

@@ -12,7 +12,7 @@ import fsspec
 import numpy as np
 import pytest
 import xarray as xr
-from local_cluster import LocalCluster, run_command
+from local_cluster import LocalCluster, run_command, start_cluster
 
 import cep
 
@@ -130,3 +130,41 @@ def test_another_engine_gives_two_versions_different_dask_names(
         seal_version(str(value), path.read_bytes())
         datasets.append(xr.open_dataset(f"cep://{name}@latest/a", engine="h5netcdf", chunks={}))
     assert (datasets[1] - datasets[0]).v.values == [1]
+
+
+def test_stored_plan_of_a_complete_download_does_not_resolve_a_name(
+    name: str, seal_version: Sealer, tmp_path: Path
+) -> None:
+    """The unfinished request at the output belongs to another program."""
+    url, output = f"cep://{name}@latest/a", tmp_path / "output"
+
+    def seal_value(value: int) -> str:
+        dataset = xr.Dataset({"v": ("x", np.full(1 << 20, value, "i4"))})
+        return seal_version(str(value), bytes(dataset.to_netcdf(engine="scipy")))
+
+    first_version, versions_glob = seal_value(1), f"{name}@?/a"
+    cep.download_dataset(url, isel={"x": 0}, output=output)
+    cep.download_dataset(versions_glob, output=tmp_path / "glob")
+    command = [sys.executable, "-m", "cep", "get", first_version, "a", f"--output={output}"]
+    command += ["--download-limit=1kB", "--json", "--overwrite"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        assert process.stdout and any("acknowledged" in line for line in process.stdout)
+        process.kill()
+    seal_value(2)
+    cep.download_dataset(url, isel={"x": 0}, output=output, overwrite=True)
+    assert cep.open_output(output).v == 2
+    with pytest.raises(cep.InvalidRequestError, match="a download reads one version"):
+        cep.download_dataset(versions_glob, output=tmp_path / "glob")
+
+
+def test_dask_names_follow_the_content(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Two clusters have other content under one name."""
+    names = []
+    for value in (1, 2):
+        with start_cluster(tmp_path / str(value), node_count=1) as cluster:
+            monkeypatch.setenv("CEP_CONFIG", str(cluster.config))
+            xr.Dataset({"v": ("x", [value])}).to_netcdf(tmp_path / f"{value}.nc")
+            url = f"cep://{cluster.publish_files({'a': (tmp_path / f'{value}.nc').read_bytes()})}/a"
+            engines = ("cep", "cep", "h5netcdf")
+            names += [xr.open_dataset(url, engine=item, chunks={}).v.data.name for item in engines]
+    assert (names[0], names[3]) == (names[1], names[4]) and len(set(names)) == 4

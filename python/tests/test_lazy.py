@@ -265,7 +265,7 @@ def replace_field(name: str, value: object) -> Callable[[bytes], bytes]:
         (lambda content: content[:-1], "is damaged"),
         (lambda content: content[:300] + bytes([content[300] ^ 1]) + content[301:], "is damaged"),
         (lambda content: pickle.dumps(ORIGINAL), "was not written by DatasetReader.save"),
-        (replace_field("cep_reader", 2), "has format 2; this release reads format 1"),
+        (replace_field("cep_reader", 3), "has format 3; this release reads formats 1 to 2"),
         (replace_field("digests", ["dict"]), "its digests are not those of its URLs"),
         (replace_field("tables", ["list"]), "is damaged"),
         (replace_field("attrs", ["coder", "open"]), "is not an encoded value"),

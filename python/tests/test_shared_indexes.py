@@ -197,6 +197,22 @@ def test_coordinate_that_counts_records_yields_to_a_time(cluster: LocalCluster) 
         read_steps(publish_ranks(cluster, MIXED_STEPS, add_labels))
 
 
+@pytest.mark.parametrize("first", [0, 1])
+def test_coordinate_that_counts_records_yields_to_an_attribute(
+    cluster: LocalCluster, first: int
+) -> None:
+    def publish_steps(steps: list[list[int]]) -> str:
+        def add_labels(file: xr.Dataset, step: int, rank: int) -> xr.Dataset:
+            record = first + steps[rank].index(step)
+            return file.assign_coords(time=[record]).assign_attrs(iteration=step)
+
+        return publish_ranks(cluster, steps, add_labels)
+
+    assert read_steps(publish_steps(COMPLETE_STEPS)) == COMPLETE_RESULT
+    with pytest.raises(cep.InvalidRequestError, match="differs at index 1"):
+        read_steps(publish_steps(MIXED_STEPS))
+
+
 def test_undecoded_times_include_their_epoch(cluster: LocalCluster) -> None:
     def add_labels(file: xr.Dataset, step: int, _: int) -> xr.Dataset:
         return file.assign(XTIME=("time", [0], {"units": f"days since 2020-01-0{step + 1}"}))

@@ -13,7 +13,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias, TypeVar
 
 import h5netcdf
 import h5py
@@ -52,6 +52,7 @@ _FILTER_ENCODING_KEYS = (
 _MAX_UNDIVIDED_ELEMENT_COUNT = 1 << 18
 
 _GridIndex: TypeAlias = tuple[int, ...]
+_Result = TypeVar("_Result")
 
 
 class _Location(NamedTuple):
@@ -90,7 +91,7 @@ class Handle:
 
     def release(self) -> None:
         """Closes the handle now, and after each further use."""
-        with self._lock:
+        with self._lock.get_lock():
             self._is_released = True
             self._close()
 
@@ -98,13 +99,11 @@ class Handle:
         self._root, self._datasets = None, {}
         self._close_root()
 
-    @contextmanager
-    def use(self) -> Iterator[None]:
-        """Encloses the calls of `get_dataset` and the use of their results, for one thread."""
-        with self._lock:
+    def call_locked(self, function: Callable[[], _Result]) -> _Result:
+        """Runs `function`, which may call `get_dataset` and use its results, in one thread."""
+        with self._lock.get_lock():
             try:
-                with self.file.raise_interrupts():
-                    yield
+                return self.file.call_interruptibly(function)
             finally:
                 if self._is_released:
                     self._close()
@@ -159,7 +158,8 @@ class NetCdf4Array(EncodedArray):
     @CachedProperty
     def plain_layout(self) -> PlainLayout | None:
         """It is None for any other way to store the values."""
-        with self._handle.use():
+
+        def find_layout() -> PlainLayout | None:
             dataset, properties = self._dataset, self._properties
             chunks = dataset.chunks or dataset.shape
             is_plain = dataset.dtype.kind in "iuf" and self._is_locatable
@@ -168,9 +168,10 @@ class NetCdf4Array(EncodedArray):
             filters = (properties.get_filter(i)[0] for i in range(properties.get_nfilters()))
             return PlainLayout(dataset.dtype, chunks[0] if chunks else 1, tuple(filters))
 
+        return self._handle.call_locked(find_layout)
+
     def _plan_reads(self, selections: Sequence[Selection]) -> list[ReadPlan]:
-        with self._handle.use():
-            plans = self._plan_stored_reads(selections)
+        plans = self._handle.call_locked(partial(self._plan_stored_reads, selections))
         return list(map(self._pad_values, plans, selections))
 
     @contextmanager
@@ -268,11 +269,10 @@ class NetCdf4Array(EncodedArray):
         shape = tuple(map(len, selection))
 
         def extract_values(results: Sequence[bytes]) -> NDArray[Any]:
-            with self._handle.use():
-                values = plan.extract_values(results)
-                if values.shape == shape:
-                    return values
-                output = np.full(shape, self._fill_value, self.dtype)
+            values = self._handle.call_locked(partial(plan.extract_values, results))
+            if values.shape == shape:
+                return values
+            output = np.full(shape, self._handle.call_locked(lambda: self._fill_value), self.dtype)
             output[tuple(map(slice, values.shape))] = values
             return output
 
@@ -381,8 +381,7 @@ def open_netcdf4(storage: Storage, url: str, file: StorageFile, group_path: str)
     """Opens one group of `file`, which is at `url`."""
     handle = Handle(file)
     try:
-        with handle.use():
-            return _read_group(storage, url, handle, group_path)
+        return handle.call_locked(partial(_read_group, storage, url, handle, group_path))
     except BaseException:
         handle.release()
         raise
