@@ -91,7 +91,7 @@ def measure_appendable(cluster: LocalCluster, path: Path) -> None:
     for key in [*times_ms] * 3:
         version, time_ms = time_publication(cluster, path, *APPENDABLE * (key == "appendable"))
         times_ms[key].append(time_ms)
-        run_cep(cluster, "rm", version)
+        run_cep(cluster, "rm", version, "--delete-pinned-copies")
     print_times(f"publish and seal {path.name}", times_ms)
 
 
