@@ -13,4 +13,4 @@ Pages of a fixed size were the proposed remedy. They would let a ping pass betwe
 
 **Left.** A worker that needs all those segments still gets the whole list once, and again after each change among them.
 
-**Tests.** `reports/queued_workers_miss_deleted_file_without_leader.py` with `ABSENT_RUN_COUNT=12000`, `receiver_gets_only_its_segments_of_a_list_and_only_once`, and those of `absence_filter.rs`.
+**Tests.** `reports/long_absence_list_causes_false_reports.py`, `receiver_gets_only_its_segments_of_a_list_and_only_once`, and those of `absence_filter.rs`.

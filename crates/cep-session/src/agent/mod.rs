@@ -154,6 +154,11 @@ impl Agent {
         })
     }
 
+    /// Returns whether an agent is listening. It starts none.
+    pub(crate) fn is_running(&self) -> bool {
+        (self.0.addresses.iter()).any(|address| address.connect().is_ok())
+    }
+
     /// Opens a connection for `service`, unless there is no agent. It awaits no answer.
     pub async fn connect(&self, service: AgentService) -> Option<(AgentReader, AgentWriter)> {
         let socket = tokio::net::UnixStream::from_std(self.open_socket(service).await?).ok()?;

@@ -73,6 +73,7 @@ pub(super) async fn wait_for_agent(
         users.wait_until_empty(true).await;
         sleep(RETURN_INTERVAL.mul_f64(rand::random_range(0.5..1.0))).await;
         if users.is_empty()
+            && agent.is_running()
             && let Ok(Some(leader)) = timeout(AGENT_SILENCE_TIMEOUT, find_leader()).await
             && addresses.known_epoch().get().accepts(leader.epoch)
             && users.is_empty()
