@@ -60,7 +60,7 @@ impl TreePayload {
         loop {
             let guard = self.sync_state.write_gate.read();
             let target = self.create_file(name);
-            let result = target.and_then(|target| Ok((self.track_file(file, &target)?, target)));
+            let result = target.and_then(|target| Ok((self.track_file(file)?, target)));
             match result.or_else(|error| Err(error).context("write", &self.path.join(name)))? {
                 (true, target) => return Ok((target, guard)),
                 (false, target) => {
@@ -73,31 +73,32 @@ impl TreePayload {
         }
     }
 
-    /// Adds `file`, which is open as `target`, to the unsynced ones. Returns false if a sync has to
-    /// close some descriptors first.
-    fn track_file(&self, file: FileId, target: &File) -> io::Result<bool> {
+    /// Adds the existing `file` to the unsynced ones. Returns false if a sync has to close some
+    /// descriptors first.
+    fn track_file(&self, file: FileId) -> io::Result<bool> {
         let mut unsynced = self.sync_state.unsynced.lock();
         if unsynced.needs_syncfs || matches!(unsynced.files.get(&file), Some(Some(_))) {
             unsynced.files.entry(file).or_default();
             return Ok(true);
         }
+        // A descriptor for writing would count as another writer in the final check.
+        let name = self.find_relative_path(file);
+        let descriptor = self.open_file(name, OFlags::RDONLY)?;
         // Linux allocates the lowest free descriptor, so this leaves half of them to the process.
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let count = unsynced.descriptor_count;
         let is_full = count >= MAX_DESCRIPTOR_LIMIT
-            || count >= MIN_DESCRIPTOR_LIMIT && target.as_raw_fd() as u64 >= limit / 2;
+            || count >= MIN_DESCRIPTOR_LIMIT && descriptor.as_raw_fd() as u64 >= limit / 2;
         if (is_full || count == MAX_FSYNC_FILE_COUNT) && has_reliable_syncfs(&self.root) {
             unsynced.needs_syncfs = true;
             unsynced.files.entry(file).or_default();
-            return Ok(true);
-        }
-        if !is_full {
-            // A descriptor for writing would count as another writer in the final check.
-            let descriptor = self.open_file(self.find_relative_path(file), OFlags::RDONLY)?;
+        } else if !is_full {
             unsynced.files.insert(file, Some(descriptor));
             unsynced.descriptor_count += 1;
+            return Ok(true);
         }
-        Ok(!is_full)
+        self.close_file(name, descriptor)?;
+        Ok(unsynced.needs_syncfs)
     }
 
     /// Includes `file`, which this run has read from the disk or linked, in the next `sync`.
