@@ -10,4 +10,5 @@ lost when the owner deleted the refused directory.
 **Fix.** The node verifies all layers and stores them as one pending replica, which only the confirmation of the publisher turns into bindings. See [pending
 replicas](../pending-replicas.md).
 
-**Tests.** `refused_replica_of_child_counts_as_copy.py`, `replica_is_served_only_if_its_publisher_confirms_it`.
+**Tests.** `refused_replica_of_child_counts_as_copy.py`, `interrupted_replica_counts_as_copy.py`,
+`replica_is_served_only_if_its_publisher_confirms_it`.
