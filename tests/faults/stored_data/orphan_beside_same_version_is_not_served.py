@@ -32,6 +32,7 @@ time.sleep(1)
 cluster.back_up_schedulers("drained")
 
 restore_schedulers("open")
+cluster.run_command("drain", "source", "--cancel")
 for name, node in [("a", "source"), ("b", "source"), ("b", "target")]:
     cluster.publish_path("ocean@v1", cluster.directory / name, node)
 if not IS_CONTROL:
