@@ -1,7 +1,7 @@
 """A node must hold a replica if its `cep publish` has succeeded, and nothing of it if that has failed.
 
 Trigger: each of several publishers of a replica gets SIGTERM once the node has verified its files, after a growing delay.
-Expected: after a restart, at which a node records all its copies, it holds exactly the versions whose publishers have exited with 0.
+Expected: after a restart, at which a node records all its copies, it holds exactly the versions of the successful publishers.
 CONTROL=1 sends no signal.
 """
 
