@@ -32,6 +32,13 @@ make one dead node block the cluster, and the restored log need not even name th
 Fields with equal revisions at first always took the incoming value, so that a scheduler's grant replaces the one that a node has converted from its old file. But the old format changed a list of publishers
 without a revision, so a lagging follower could have brought a removed publisher back. An incoming grant now wins a tie only if none of its fields is earlier.
 
+**A regression.** Restored schedulers serve in their backup's epoch until `cep recover`. A tester set a list in that interval, and the adoption then replaced it by an older list from a later epoch. Ordering by time first would
+let one wrong clock beat every later command. Refusing such commands is impossible, as the schedulers need not know that they were restored. Instead, the time in a revision now never falls along one log, not even at a new epoch. So a field
+with an earlier epoch and a later time is no ancestor of the offered one, and the leader keeps it.
+
+**Lists from before the upgrade.** A node's old file has merged lists without signatures, so the schedulers cannot adopt one that a restore lost under that release. The node enforces it, and warns. The first conversion
+also gave the unknown owner and publishers the list's revision, which locked the owner out once the list was set again.
+
 ## A restarted node
 
 A stored list may be outdated, so the node serves such a dataset only after a leader's whole table. For a node the leader first passes a read barrier, and the node ignores the tables of a replaced epoch.
@@ -39,6 +46,8 @@ A follower's table does not count, as it may lag by any amount.
 
 The refusal is `Unready`. Reading the holder monitor showed that a reader needs two more steps to treat it rightly. The absence list has the whole version, or the reader would only say `stalled`. And the node asks the reader to renew its lease, since
 a lost lease confirms a report whatever the list says, and would have given status 3 for a node that answers.
+
+A tester noted that a missing `grants` file passed for a cluster without rules. Writing the file in every cluster would make all nodes depend on it, so a node with rules keeps two copies instead.
 
 **Cost.** A node that restarts during an outage of the schedulers serves no restricted dataset until the outage ends. It used to serve them at once. Public datasets are unaffected.
 

@@ -9,6 +9,7 @@ use crate::repair::DatasetSettings;
 use crate::revocation::UnixMilliseconds;
 pub use grants::{
     Grant, GrantList, GrantRevision, GrantTable, KnownGrant, RuleRevisions, SignedGrant,
+    join_revisions,
 };
 pub use rules::{AccessChange, AccessRules, NameSet, format_name_list};
 

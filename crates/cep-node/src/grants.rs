@@ -4,7 +4,7 @@
 //! datasets with a list of readers only to other nodes until it reaches a leader, and all datasets if its
 //! file is damaged.
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use cep_messages::access::GrantTable;
 use cep_session::save_changes;
@@ -18,6 +18,7 @@ pub(super) struct GrantFile {
     grants: Grants,
     /// `None` while the file or its mirror is unreadable or outdated. The lock is held during a write.
     stored_table: Mutex<Option<GrantTable>>,
+    first_confirmation: Once,
 }
 
 impl GrantFile {
@@ -35,6 +36,7 @@ impl GrantFile {
             directory,
             grants,
             stored_table: Mutex::new(stored_table),
+            first_confirmation: Once::new(),
         })
     }
 
@@ -49,7 +51,17 @@ impl GrantFile {
         let known = self.grants.get_known().clone();
         if known.coverage != GrantCoverage::Partial && stored_table.as_ref() != Some(&known.table) {
             self.directory.write_grants(&known.table)?;
-            *stored_table = Some(known.table);
+            *stored_table = Some(known.table.clone());
+        }
+        if known.coverage == GrantCoverage::Confirmed {
+            self.first_confirmation.call_once(|| {
+                for dataset in known.table.iter_unsigned_lists() {
+                    tracing::warn!(
+                        "this node has a list of readers for dataset {dataset} that a restore has lost \
+                         under an earlier release; repeat `cep dataset set {dataset} --readers`"
+                    );
+                }
+            });
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use cep_messages::access::{Grant, GrantRevision};
+use cep_messages::access::{Grant, GrantRevision, join_revisions};
 use serde::{Deserialize, Serialize};
 
 /// The number of changed datasets without a list that are announced, for the peers that have missed the
@@ -49,8 +49,14 @@ impl GrantState {
         grants.cloned().collect()
     }
 
-    /// Returns a revision above all earlier ones, and not below `min_revision`.
+    /// Returns a revision whose epoch and time are at least those of `min_revision` and of all earlier ones.
     pub fn advance_revision(&mut self, min_revision: GrantRevision) -> GrantRevision {
+        self.revision = join_revisions(min_revision, self.revision.saturating_add(1));
+        self.revision
+    }
+
+    /// Like [`Self::advance_revision`], for an entry of format 5. There, a new epoch starts at its own time.
+    pub fn advance_revision_v5(&mut self, min_revision: GrantRevision) -> GrantRevision {
         self.revision = min_revision.max(self.revision.saturating_add(1));
         self.revision
     }

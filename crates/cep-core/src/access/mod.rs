@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use cep_layout::VersionName;
 use cep_messages::access::{
-    AccessChange, AccessRules, DatasetEntry, Grant, GrantRevision, RuleRevisions,
+    AccessChange, AccessRules, DatasetEntry, Grant, GrantRevision, RuleRevisions, join_revisions,
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::log::Author;
@@ -216,7 +216,7 @@ impl AccessState {
                 .is_some_and(|it| it.readers.is_some())
         };
         let revision = (context.is_format_5 && has_readers())
-            .then(|| self.grants.advance_revision(context.min_revision));
+            .then(|| self.grants.advance_revision_v5(context.min_revision));
         let Effect::Opening { is_first, .. } = effect else {
             Arc::make_mut(&mut self.creators).remove(name);
             return;
@@ -311,7 +311,7 @@ impl AccessState {
         }
         if context.is_format_5 {
             if access.readers.is_some() || grant.rules.readers.is_some() {
-                let revision = self.grants.advance_revision(context.min_revision);
+                let revision = self.grants.advance_revision_v5(context.min_revision);
                 grant.revisions = RuleRevisions::from_revision(revision);
             }
             return;
@@ -338,7 +338,15 @@ impl AccessState {
     pub(crate) fn adopt_grant(&mut self, context: &ChangeContext, later: &Grant) {
         let mut grant = self.grants.copy_grant(&later.dataset);
         grant.merge_later_fields(later);
-        (self.grants).advance_revision(context.min_revision.max(later.revisions.get_latest()));
+        let RuleRevisions {
+            owner,
+            readers,
+            publishers,
+        } = later.revisions;
+        let min_revision = [owner, readers, publishers]
+            .into_iter()
+            .fold(context.min_revision, join_revisions);
+        self.grants.advance_revision(min_revision);
         self.grants.store_grant(grant);
     }
 

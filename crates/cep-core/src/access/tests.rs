@@ -308,6 +308,44 @@ fn each_rule_that_a_restore_has_lost_stays_until_it_is_set() {
 }
 
 #[test]
+fn list_that_is_set_between_a_restore_and_its_new_epoch_beats_the_lost_one() {
+    // The clock of the backup's leader may have been ahead.
+    for (backup_time, is_set_again, expected) in [
+        (10, true, "ann dan"),
+        (10, false, "ann cat"),
+        (1000, false, "ann cat"),
+    ] {
+        let (mut fixture, mut known) = (StateFixture::new(), GrantTable::default());
+        let set_readers = |fixture: &mut StateFixture, epoch_number, time, names| {
+            fixture.time = time;
+            let change = create_dataset_change("ice", create_reader_change(names));
+            fixture.apply_in_epoch(epoch_number, "ann", change).unwrap();
+            fixture.state.access.get_grant("ice")
+        };
+        set_readers(&mut fixture, 0, backup_time, "eve");
+        let backup = fixture.state.clone();
+        let lost = [(1, 20, "bob"), (2, 30, "cat")]
+            .map(|(epoch, time, names)| set_readers(&mut fixture, epoch, time, names));
+        fixture.announce_grants(&mut known);
+        fixture.state = backup;
+        if is_set_again {
+            set_readers(&mut fixture, 0, 40, "dan");
+        }
+
+        for offer in &lost {
+            let mut grant = fixture.state.access.get_grant("ice");
+            grant.adopt_lost_fields(offer);
+            (fixture.apply_in_epoch(3, OPERATOR, Change::AdoptGrant(grant))).unwrap();
+        }
+
+        fixture.announce_grants(&mut known);
+        assert_eq!(list_readers(&known), expected);
+        let merged = &known.get_grant("ice").unwrap().merged;
+        assert_eq!(*merged, fixture.state.access.get_grant("ice"));
+    }
+}
+
+#[test]
 fn earlier_list_is_not_adopted_when_its_end_is_no_longer_announced() {
     let mut fixture = StateFixture::new();
     (fixture.set_as("ann", "ice", create_reader_change("cat"))).unwrap();

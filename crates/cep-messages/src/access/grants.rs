@@ -8,8 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::rules::AccessRules;
 
-/// Orders the changes of rules. The upper 64 bits are the number of the cluster's epoch at the change.
+/// Orders the changes of rules. The upper 64 bits are the number of the cluster's epoch at the change. The lower
+/// ones are the leader's clock, but at least one more than in any revision that its log has.
 pub type GrantRevision = u128;
+
+/// Returns the revision with the higher epoch and the higher time of the two.
+pub fn join_revisions(left: GrantRevision, right: GrantRevision) -> GrantRevision {
+    (left >> 64).max(right >> 64) << 64 | GrantRevision::from((left as u64).max(right as u64))
+}
 
 /// The revision of the last command that has set each field of [`AccessRules`]. They are separate, since
 /// a command after a restore must not renew the restored values of the other fields.
@@ -50,6 +56,24 @@ pub struct Grant {
 }
 
 impl Grant {
+    /// Merges a grant from before a restore into that of the log.
+    ///
+    /// Until `cep recover`, restored schedulers accept changes in their backup's epoch. A field with an earlier
+    /// epoch and a later time than in `lost` is such a change. It stays, and takes the epoch of `lost`.
+    pub fn adopt_lost_fields(&mut self, lost: &Self) {
+        let (own, other) = (&mut self.revisions, lost.revisions);
+        for (own, other) in [
+            (&mut own.owner, other.owner),
+            (&mut own.readers, other.readers),
+            (&mut own.publishers, other.publishers),
+        ] {
+            if *own as u64 > other as u64 {
+                *own = join_revisions(*own, other);
+            }
+        }
+        self.merge_later_fields(lost);
+    }
+
     /// Takes each field of `other` that has a later revision.
     pub fn merge_later_fields(&mut self, other: &Self) {
         let (own, later) = (&mut self.revisions, other.revisions);
@@ -179,6 +203,19 @@ impl GrantTable {
     pub fn list_changes(&self, previous: &Self) -> GrantList {
         let changed = (self.0.iter()).filter(|&(name, known)| previous.0.get(name) != Some(known));
         changed.flat_map(|(_, known)| &known.sources).collect()
+    }
+
+    /// Iterates over the datasets whose list of readers has no signature. A node has converted those from its
+    /// file of an earlier release.
+    pub fn iter_unsigned_lists(&self) -> impl Iterator<Item = &String> {
+        let is_unsigned = |known: &KnownGrant| {
+            let Grant {
+                rules, revisions, ..
+            } = &known.merged;
+            rules.readers.is_some()
+                && (known.sources.iter()).all(|it| it.grant.revisions.readers < revisions.readers)
+        };
+        (self.0.iter()).filter_map(move |(dataset, known)| is_unsigned(known).then_some(dataset))
     }
 
     /// Iterates over the signed grants of all datasets.

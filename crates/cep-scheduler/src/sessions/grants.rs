@@ -1,14 +1,18 @@
 //! Signs the grants of the applied state, and adopts those that a restore has lost.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use cep_messages::access::{GrantList, SignedGrant};
-use cep_messages::log::{Change, Command};
+use cep_messages::log::{Change, Command, CommandResult};
 use cep_messages::session::{CallError, FromScheduler};
+use tokio::time::sleep;
 
 use super::Sessions;
 use super::client::Client;
 use crate::proposer::Proposer;
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Sessions {
     /// Adds each applied table to the endpoint, from which the connections announce it.
@@ -31,7 +35,7 @@ impl Sessions {
     }
 
     /// Adopts the later fields of the `offered` grants, and sends `client` those that it has outdated ones of.
-    /// It fails only if this replica stops serving, and the client then offers them to the next leader.
+    /// It fails if the term ends, and the client then offers them to the next leader.
     pub(super) async fn adopt_grants(
         &self,
         client: &Client,
@@ -45,9 +49,10 @@ impl Sessions {
             let mut grant = raft.read(|state| state.access.get_grant(&offer.dataset));
             if offer.revisions.has_later_field(&grant.revisions) {
                 if endpoint.verify_grant(&signed) {
-                    grant.merge_later_fields(offer);
+                    grant.adopt_lost_fields(offer);
                     let proposer = Proposer::for_leader(raft.clone());
-                    proposer.propose_change(Change::AdoptGrant(grant)).await?;
+                    let propose = || proposer.propose_change(Change::AdoptGrant(grant.clone()));
+                    self.retry_within_term(propose).await?;
                     tracing::warn!(
                         "adopted the rules of dataset {} from {:?}, since a restore has lost them",
                         offer.dataset,
@@ -71,8 +76,25 @@ impl Sessions {
         }
         if has_adopted {
             let revision = raft.read(|state| state.access.get_grant_revision());
-            raft.propose(Command::ConfirmGrants(revision)).await?;
+            self.retry_within_term(|| raft.propose(Command::ConfirmGrants(revision)))
+                .await?;
         }
         Ok(())
+    }
+
+    /// Repeats `propose` after each loss of the quorum. A client offers its grants only once in a term.
+    async fn retry_within_term<F: Future<Output = CommandResult>>(
+        &self,
+        propose: impl Fn() -> F,
+    ) -> CommandResult {
+        let term = self.0.raft.get_leadership().term;
+        loop {
+            match propose().await {
+                Err(CallError::Retry(_)) if self.0.raft.get_leadership().term == term => {
+                    sleep(RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
     }
 }

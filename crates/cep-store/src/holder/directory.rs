@@ -40,11 +40,12 @@ use crate::io_error::IoContext;
 use crate::ownership::{find_foreign_file, is_empty_file, starts_with_record};
 
 /// The entries that a node writes to, except those of its [`DirectoryLock`] and its cache.
-const RESERVED_NAMES: [&str; 12] = [
+const RESERVED_NAMES: [&str; 13] = [
     "authority",
     "cluster-epoch",
     "cluster-epoch.mirror",
     "grants",
+    "grants.mirror",
     "identity",
     "incoming",
     "incoming.lock",

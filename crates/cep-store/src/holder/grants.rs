@@ -44,7 +44,11 @@ impl From<StoredGrantsV1> for GrantTable {
             let merged = Grant {
                 dataset,
                 rules,
-                revisions: RuleRevisions::from_revision(revision),
+                // The list includes the managers, so the other fields are unknown.
+                revisions: RuleRevisions {
+                    readers: revision,
+                    ..RuleRevisions::default()
+                },
             };
             let sources = Vec::new();
             Arc::new(KnownGrant { merged, sources })

@@ -401,6 +401,9 @@ fn nodes_keep_their_stored_lists_of_readers(commit: &str) {
         let rules = &table.get_grant(&name).unwrap().merged.rules;
         let may_read = |user| rules.check_reader(&format!("{name}-{user}"), &name).is_ok();
         assert_eq!(["reader", "outsider"].map(may_read), [true, false]);
+        // A later revision would hide the owner and the publishers of a restored log for good.
+        let revisions = table.get_grant(&name).unwrap().merged.revisions;
+        assert_eq!((revisions.owner, revisions.publishers), (0, 0));
     }
     directory.write_grants(&table).unwrap();
     assert_eq!(directory.read_grants().unwrap(), table);
