@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator
 
 from harness.access import start_cluster
-from harness.recorder import generate_bytes, wait_until
+from harness.recorder import generate_bytes
 from harness.script import IS_CONTROL, run_reproduction
 
 DATASETS = [f"ocean-{index:03}" for index in range(100)]
