@@ -18,6 +18,8 @@ The bytes under comparison are *unverified* for the worker, like the records of 
 state machine nor the planner has changed. The driver polls for arrived probes every 5 ms. If a loss is confirmed meanwhile, the comparison is abandoned, since
 a request with unverified leaves never ends. Copies pass `write_block`, so a wrong comparison can cost bytes and nothing else.
 
+[That was wrong](worker-state-safety.md#bytes-under-comparison): the worker has to know which bytes wait for a probe.
+
 A region without any equal subtree is fetched whole. Without that rule, a recompressed file would be probed down to single leaves.
 
 ## Keeping the earlier output whole
