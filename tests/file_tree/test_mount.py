@@ -170,8 +170,10 @@ def test_a_killed_mount_is_replaced_and_never_looks_empty(
 def test_one_of_concurrent_mounts_gets_the_directory(cluster: Cluster, tmp_path: Path) -> None:
     command = [str(BINARY), "mount", str(tmp_path), "--config", str(cluster.config)]
     processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(4)]
-    mount_count = sum(bool(process.stdout and process.stdout.readline()) for process in processes)
-    for _ in range(mount_count):
+    for process in [x for x in processes if x.stdout and x.stdout.readline()]:
+        # Another mount namespace may have a copy of the mount, which the unmount leaves running.
+        process.terminate()
+        process.wait(60)
         unmount(tmp_path)
     for process in processes:
         process.communicate(timeout=60)

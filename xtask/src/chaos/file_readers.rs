@@ -141,9 +141,9 @@ fn run_server(
                 process.send_signal(Signal::SIGTERM);
             }
         });
-        match mountpoint {
-            Some(mountpoint) => umount2(mountpoint, MntFlags::MNT_DETACH)?,
-            None => process.send_signal(Signal::SIGTERM),
+        process.send_signal(Signal::SIGTERM);
+        if let Some(mountpoint) = mountpoint {
+            umount2(mountpoint, MntFlags::MNT_DETACH)?;
         }
         expected_status = 0;
     }
