@@ -33,6 +33,12 @@ they differ by more than the time in which 50,000 changes were made.
 
 Results are stored as opaque bytes, so that a later change of a reply needs no new scheduler format.
 
+## The command that it missed
+
+`cep replace-scheduler` uses the replicas' own service, and a tester showed that its repetition undid a later move. It has two entries and no state of the catalog,
+so it first asks the leader how many addresses the replica has had. A repetition that finds its address among the later ones does nothing
+(`repeated_replace_scheduler_undoes_later_move.py`).
+
 ## What remains
 
 The steps of an attempt that never reached its final command may run twice: opening a version, and the start and end of a seal.

@@ -18,6 +18,13 @@ Seeds 0 to 2,999 have no violation with the fix.
 
 **Cost.** In a cluster that has had a `cep recover`, machines at new addresses now wait for step 3 of the rebuild. That step was already required.
 
+**What a tester of the fix found**
+
+- An excluded replica adopted the epoch while it still had a move that the restore had undone, and resolved the recorded address to the former machine. Moves now count
+  only from a sender that has an entry of the epoch (`former_machine_joins_through_undone_move.py`). Being a member is not enough, since a member can restart from an abandoned disk.
+- The fix locked out a replica whose recorded address was outdated, and `cep replace-scheduler` did not help: its move began at the leader's configured address. A move now
+  retires the recorded address too (`replacement_never_joins_epoch.py`).
+
 **What remains.** Two machines whose configurations have the same host name, and which different replicas resolve it to, have the same address. An empty disk carries
 nothing else that would tell them apart. An epoch that an earlier release started lacks the addresses of its excluded names until the next `cep recover`.
 

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use cep_core::recovery::{EpochAction, EpochRecord, Recovery};
+use cep_core::recovery::{EpochAction, EpochRecord, LogHistory, Recovery};
 use cep_messages::{
     epoch::{Epoch, EpochRefusal},
     raft::ReplicaId,
@@ -42,7 +42,7 @@ pub(super) struct JoiningReplica<'a> {
 }
 
 impl JoiningReplica<'_> {
-    /// Returns whether it may join the epoch of `record` through `sender`, which has stored `metadata`.
+    /// Returns whether it may join the epoch of `record` through `sender`, which has stored `metadata` and `history`.
     ///
     /// A rebuild may have given its name to another machine, and `sender` may have an outdated
     /// configuration. Two machines with one name would allow two majorities in the epoch, so each name
@@ -52,9 +52,15 @@ impl JoiningReplica<'_> {
         record: &EpochRecord,
         sender: ReplicaId,
         metadata: &ClusterMetadata,
+        history: &LogHistory,
     ) -> bool {
-        // The rules on moves choose between the addresses of one history.
-        let resolve_address = |address| metadata.resolve_address(&self.address.name, address);
+        // The rules on moves choose between the addresses of one history. A sender without an entry of the
+        // epoch may still have the moves that a restore has undone.
+        let has_current_moves = history.last().term >= record.epoch.get_first_term();
+        let resolve_address = |address| match has_current_moves {
+            true => metadata.resolve_address(&self.address.name, address),
+            false => address,
+        };
         let has_recorded_address = (record.addresses.get(&self.id)).is_none_or(|address| {
             resolve_address(address) == resolve_address(&self.address.address)
         });
@@ -214,10 +220,32 @@ mod tests {
                 stored_term,
             };
             assert_eq!(
-                replica.is_admitted(&record, sender, &metadata),
+                replica.is_admitted(&record, sender, &metadata, &LogHistory::default()),
                 expected,
                 "{address} through {sender}"
             );
         }
+    }
+
+    #[test]
+    fn moves_count_only_if_the_sender_has_an_entry_of_the_epoch() {
+        let record = EpochRecord {
+            epoch: Epoch {
+                number: 1,
+                nonce: 0,
+            },
+            ..create_record(&["a=restored:1".parse().unwrap()])
+        };
+        let metadata = ClusterMetadata::default().plan_move("a", "restored:1", "undone:1");
+        let is_admitted = |address: &str| {
+            let replica = JoiningReplica {
+                id: 0,
+                address: &address.parse().unwrap(),
+                stored_term: 0,
+            };
+            replica.is_admitted(&record, 1, &metadata, &LogHistory::default())
+        };
+        assert!(is_admitted("a=restored:1"));
+        assert!(!is_admitted("a=undone:1"));
     }
 }

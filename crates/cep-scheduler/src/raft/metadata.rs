@@ -134,6 +134,15 @@ impl ClusterMetadata {
         self.get_addresses(name).len()
     }
 
+    /// Returns whether `replica` was moved to its address after its first `address_count` ones, and away again.
+    pub fn has_left_since(&self, replica: &SchedulerAddress, address_count: usize) -> bool {
+        let addresses = self.get_addresses(&replica.name);
+        // A move lists the retired address too, which follows no unassigned one.
+        let mut moves = addresses.windows(2).skip(address_count.saturating_sub(1));
+        addresses.last() != Some(&replica.address)
+            && moves.any(|pair| pair[0] == UNASSIGNED_ADDRESS && pair[1] == replica.address)
+    }
+
     /// Returns whether the last move of `replica` leads to its address, which it has had before.
     pub fn has_returned(&self, replica: &SchedulerAddress) -> bool {
         (self.get_addresses(&replica.name).split_last())

@@ -97,11 +97,27 @@ pub async fn replace_replica(config: &Config, replacement: &SchedulerAddress) ->
     config.require_role(Role::Scheduler, "replacing a scheduler")?;
     super::find_replica(&config.schedulers, &replacement.name)?;
     let endpoint = Endpoint::new(config)?;
-    let request = Request::ReplaceReplica(replacement.clone());
-    let attempts = (config.schedulers.iter())
-        .map(|replica| Box::pin(call_until_leader(config, &endpoint, replica, &request)));
-    let result = tokio::time::timeout(LEADER_TIMEOUT, select_all(attempts)).await;
-    result.map_or(Err(Error::NoLeader), |(result, ..)| result)
+    let call_leader = async |request| {
+        let attempts = (config.schedulers.iter())
+            .map(|replica| Box::pin(call_until_leader(config, &endpoint, replica, &request)));
+        let result = tokio::time::timeout(LEADER_TIMEOUT, select_all(attempts)).await;
+        result.map_or(Err(Error::NoLeader), |(result, ..)| result)
+    };
+    let Response::AddressCount(address_count) =
+        call_leader(Request::CountAddresses(replacement.name.clone())).await?
+    else {
+        return Err(Error::from_replica(
+            replacement,
+            RpcError::UnexpectedResponse,
+        ));
+    };
+    let replacement = replacement.clone();
+    (call_leader(Request::ReplaceReplica {
+        replacement,
+        address_count,
+    })
+    .await)
+        .map(drop)
 }
 
 /// Returns the revocations of each replica that answers. It needs no leader.
@@ -126,10 +142,10 @@ async fn call_until_leader(
     endpoint: &Endpoint,
     replica: &SchedulerAddress,
     request: &Request,
-) -> Result<(), Error> {
+) -> Result<Response, Error> {
     loop {
         match call_replica(config, endpoint, replica, request).await {
-            Ok(()) => return Ok(()),
+            Ok(response) => return Ok(response),
             Err(cause) if cause.is_permanent() => return Err(Error::from_replica(replica, cause)),
             Err(error) => tracing::debug!(%replica, %error, "replica did not execute the request"),
         }
@@ -142,9 +158,9 @@ async fn call_replica(
     endpoint: &Endpoint,
     replica: &SchedulerAddress,
     request: &Request,
-) -> Result<(), RpcError> {
+) -> Result<Response, RpcError> {
     let mut connection = connect_replica(config, endpoint, replica).await?;
-    connection.call(request, COMMAND_TIMEOUT).await.map(drop)
+    connection.call(request, COMMAND_TIMEOUT).await
 }
 
 async fn connect_replica(

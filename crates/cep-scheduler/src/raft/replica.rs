@@ -135,8 +135,26 @@ impl Replica {
         result.map_err(RpcRefusal::from_failure)
     }
 
+    /// Returns the number of addresses that replica `name` has had. Fails unless this replica leads.
+    pub fn count_addresses(&self, name: &str) -> Result<usize, RpcRefusal> {
+        (self.can_append())
+            .then(|| {
+                self.context
+                    .storage
+                    .get_known_metadata()
+                    .count_addresses(name)
+            })
+            .ok_or(RpcRefusal::NotLeader)
+    }
+
     /// Commits the new address of a stopped replica. Its old address is refused from then on.
-    pub async fn replace_replica(&self, replacement: SchedulerAddress) -> Result<(), RpcRefusal> {
+    ///
+    /// It had `address_count` addresses before the first attempt, so a repetition undoes no later move.
+    pub async fn replace_replica(
+        &self,
+        replacement: SchedulerAddress,
+        address_count: usize,
+    ) -> Result<(), RpcRefusal> {
         let raft = self
             .raft
             .get()
@@ -151,11 +169,23 @@ impl Replica {
         if *name == context.own_address.name {
             return Err(create_running_error());
         }
-        let client = &context.peers[&context.find_peer(name)?];
-        let known = context.storage.get_known_metadata();
+        let id = context.find_peer(name)?;
+        let (client, known) = (&context.peers[&id], context.storage.get_known_metadata());
+        if known.has_left_since(&replacement, address_count) {
+            return Ok(());
+        }
         let old_address = known.resolve_address(name, &client.target().address);
         let new_address = &replacement.address;
+        // The epoch admits only its recorded address and the successors of that, so the move retires it too.
+        let record = context.storage.log.get_epoch_record();
+        let recorded =
+            (record.addresses.get(&id)).map(|address| known.resolve_address(name, address));
+        let recorded =
+            recorded.filter(|&address| address != old_address && address != UNASSIGNED_ADDRESS);
         if old_address == new_address {
+            if let Some(recorded) = recorded {
+                return commit_move(context, raft, &known, &replacement, recorded).await;
+            }
             // After an interrupted move, the local configuration alone may have `new_address`.
             return if known.is_unassigned(name) {
                 commit_move(context, raft, &known, &replacement, UNASSIGNED_ADDRESS).await
@@ -171,7 +201,13 @@ impl Replica {
         if old_address != UNASSIGNED_ADDRESS && client.connect().await.is_ok() {
             return Err(create_running_error());
         }
-        commit_move(context, raft, &known, &replacement, old_address).await
+        match recorded.filter(|address| address != new_address) {
+            Some(recorded) => {
+                let linked = known.plan_move(name, recorded, old_address);
+                commit_move(context, raft, &linked, &replacement, old_address).await
+            }
+            None => commit_move(context, raft, &known, &replacement, old_address).await,
+        }
     }
 }
 

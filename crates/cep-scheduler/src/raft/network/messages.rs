@@ -52,8 +52,14 @@ pub(in crate::raft) enum Request {
     DescribeMember,
     /// Is answered once the epoch is durable.
     StartEpoch(EpochRecord),
-    /// The operator's replacement of a replica by one at this address.
-    ReplaceReplica(SchedulerAddress),
+    /// The operator's request for the number of addresses that a replica has had, to the leader.
+    CountAddresses(String),
+    /// The operator's replacement of a replica by one at another address.
+    ReplaceReplica {
+        replacement: SchedulerAddress,
+        /// The result of [`Request::CountAddresses`] before the first attempt.
+        address_count: usize,
+    },
     /// Asks whether the replaced sender may return. Once that `is_unanimous`, it takes effect.
     ReturnToAddress {
         /// The number of addresses that the sender has had.
@@ -82,6 +88,7 @@ pub(in crate::raft) enum Response {
         term: u64,
     },
     Revocations(Revocations),
+    AddressCount(usize),
     Append(AppendResponse),
     Vote(VoteResponse<TypeConfig>),
     /// The receiver's vote after [`Request::InstallSnapshot`].

@@ -170,8 +170,14 @@ impl RequestHandler<'_> {
                 replica.start_epoch(&record).await?;
                 Response::Done
             }
-            Request::ReplaceReplica(replacement) => {
-                replica.replace_replica(replacement).await?;
+            Request::CountAddresses(name) => {
+                Response::AddressCount(replica.count_addresses(&name)?)
+            }
+            Request::ReplaceReplica {
+                replacement,
+                address_count,
+            } => {
+                replica.replace_replica(replacement, address_count).await?;
                 Response::Done
             }
         })
@@ -183,6 +189,7 @@ impl RequestHandler<'_> {
             sender: Some(sender),
             epoch_record,
             metadata,
+            history,
             ..
         }) = &self.hello
         else {
@@ -195,8 +202,12 @@ impl RequestHandler<'_> {
                 address: &context.own_address,
                 stored_term: context.storage.log.get_position().term,
             };
-            let is_admitted =
-                replica.is_admitted(epoch_record, context.find_peer(&sender.name)?, metadata);
+            let is_admitted = replica.is_admitted(
+                epoch_record,
+                context.find_peer(&sender.name)?,
+                metadata,
+                history,
+            );
             epochs.handle_record(&sender.name, epoch_record, is_admitted)?;
         }
         // Until then, openraft would still accept the terms of the previous epoch.

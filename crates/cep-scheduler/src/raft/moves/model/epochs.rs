@@ -64,8 +64,9 @@ impl Model {
                 stored_term: machine.disk.term,
             },
         );
-        let is_admitted = replica.is_admitted(&record, peer.id, &peer.disk.metadata)
-            || self.is_broken(Rule::JoinOnlyIfAdmitted);
+        let is_admitted =
+            replica.is_admitted(&record, peer.id, &peer.disk.metadata, &peer.get_history())
+                || self.is_broken(Rule::JoinOnlyIfAdmitted);
         self.handle_epoch(receiver, &record, is_admitted);
         let is_accepted = has_same_epoch(self);
         self.handle_epoch(
