@@ -5,7 +5,7 @@ import inspect
 import itertools
 import threading
 import weakref
-from collections.abc import Generator, Sequence
+from collections.abc import Awaitable, Generator, Iterable, Sequence
 from typing import Any, TypeVar
 
 from fsspec import asyn
@@ -69,20 +69,23 @@ async def run_operation(operation: "_native.Operation[_Value]") -> _Value:
         del dispatcher.futures[token]
 
 
+async def gather_or_cancel(awaitables: Iterable[Awaitable[_Value]]) -> list[_Value]:
+    """Like `asyncio.gather`, but the first failure cancels the others."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
 def wait_for_operations(operations: Sequence["_native.Operation[_Value]"]) -> list[_Value]:
     """Runs `operations` concurrently. The first failure, or an interrupt, cancels the others."""
     if len(operations) < 2:
         return [operation.wait() for operation in operations]
 
-    async def run_operations() -> list[_Value]:
-        tasks = [asyncio.ensure_future(run_operation(operation)) for operation in operations]
-        try:
-            return await asyncio.gather(*tasks)
-        finally:
-            for task in tasks:
-                task.cancel()
-
-    future = asyncio.run_coroutine_threadsafe(run_operations(), get_loop())
+    results = gather_or_cancel(map(run_operation, operations))
+    future = asyncio.run_coroutine_threadsafe(results, get_loop())
     try:
         return future.result()
     finally:

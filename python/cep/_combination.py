@@ -110,8 +110,17 @@ class CombinedDataset(NamedTuple):
             else:
                 # Before pandas 3, an edit of the result would change the index of the reader.
                 variables[name]._data = copy.deepcopy(variables[name]._data)
+        # As in xarray, an index that becomes a scalar is a coordinate of every variable.
+        scalar_names = [
+            name
+            for name, item in indexes.items()
+            if isinstance(item, int) and name not in variables and name not in self.variable_errors
+            if name in self.dataset.xindexes
+        ]
+        for name in scalar_names:
+            variables[name] = _index_variable(self.dataset.variables[name], [indexes[name]])
         subset = _build_dataset(variables, requests.keys(), dataset.attrs)
-        subset = subset.set_coords(list(dataset.coords))
+        subset = subset.set_coords([*dataset.coords, *scalar_names])
         subset.encoding = dict(dataset.encoding)
         if "unlimited_dims" in subset.encoding:
             subset.encoding["unlimited_dims"] = (

@@ -12,7 +12,7 @@ from functools import partial
 from typing import NamedTuple, Protocol, TypeAlias, TypeVar
 
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
-from cep._asyncio import get_loop, run_operation, wait_for_operations
+from cep._asyncio import gather_or_cancel, get_loop, run_operation, wait_for_operations
 from cep._file import SmallReadCache
 from cep._strided import MAX_REQUEST_PATTERN_COUNT
 from cep.client import Client, get_cached_size, iter_stream, read_with_block, try_read
@@ -203,7 +203,7 @@ class ClusterStorage:
             for index, result in zip(batch, await run_operation(operation), strict=True):
                 results[index] = _check_result(reads[index], result)
 
-        await asyncio.gather(*(read_batch(*batch) for batch in _group_reads(reads)))
+        await gather_or_cancel(read_batch(*batch) for batch in _group_reads(reads))
         return results
 
     def iter_results(self, reads: Sequence[Read], window_bytes: int) -> IndexedResults:

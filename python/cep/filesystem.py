@@ -35,7 +35,7 @@ from cep._arguments import (
     join_url,
     split_url,
 )
-from cep._asyncio import get_loop, run_operation
+from cep._asyncio import gather_or_cancel, get_loop, run_operation
 from cep._file import CepFile, SmallReadCache
 from cep._fsspec_patches import omit_absent_files, patch_fsspec
 from cep._globs import check_brackets, match_path, normalize_pattern
@@ -377,7 +377,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
                     raise
                 results.update(dict.fromkeys(reads, error))
 
-        await asyncio.gather(*(read_batch(*batch) for batch in batches.items()))
+        await gather_or_cancel(read_batch(*batch) for batch in batches.items())
         return [results[index] for index in range(len(paths))]
 
     async def _get_file(

@@ -48,6 +48,16 @@ def load_local_file(path: Path, group: str | None, options: dict[str, Any]) -> x
     return xr.load_dataset(path, engine=engine, group=group, **options)
 
 
+def select_variables(dataset: xr.Dataset, names: list[str], indexers: dict[str, Any]) -> xr.Dataset:
+    """Returns `dataset[names]`, with each index that `indexers` turn into a scalar."""
+    scalars = [name for name in dataset.xindexes if is_scalar(indexers.get(name, slice(None)))]
+    return dataset[names].assign_coords({name: dataset.variables[name] for name in scalars})
+
+
+def is_scalar(indexer: object) -> bool:
+    return not isinstance(indexer, slice) and np.ndim(indexer) == 0
+
+
 def select_with_xarray(dataset: xr.Dataset, selection: dict[str, Any]) -> xr.Dataset:
     """Applies `selection` to a dataset in memory."""
     positions = {
@@ -60,7 +70,7 @@ def select_with_xarray(dataset: xr.Dataset, selection: dict[str, Any]) -> xr.Dat
         method = None if isinstance(label, slice) else selection["method"]
         indexers[dimension] = locator.sel({name: label}, method).values
     if selection["variables"] is not None:
-        dataset = dataset[selection["variables"]]
+        dataset = select_variables(dataset, selection["variables"], indexers)
     result = dataset.drop_vars("covariance", errors="ignore").isel(indexers, missing_dims="ignore")
     if "covariance" in dataset:
         # xarray cannot index a repeated dimension.
@@ -103,7 +113,8 @@ def check_copy(generator: random.Random, reader: cep.DatasetReader, original: xr
     names, batch = list(original.data_vars), [choose_points(generator, original) for _ in range(2)]
     print(batch)
     for result, indexers in zip(reader.read_batch(names, isel=batch), batch, strict=True):
-        assert_same(result, original[names].isel(indexers, missing_dims="ignore"))
+        expected = select_variables(original, names, indexers)
+        assert_same(result, expected.isel(indexers, missing_dims="ignore"))
     field = xr.open_dataset(reader, engine="cep", variables="field").field.variable
     if all(np.size(item) for item in batch[0].values()):
         key = {name: getattr(item, "variable", item) for name, item in batch[0].items()}

@@ -7,6 +7,7 @@ import os
 import pickle
 import random
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -351,3 +352,22 @@ def test_duckdb(cluster: LocalCluster, filesystem: cep.CepFileSystem, tmp_path: 
     connection.register_filesystem(filesystem)
     query = f"SELECT sum(x) FROM 'cep://{cluster.publish_path(tmp_path)}/*.parquet'"
     assert connection.sql(query).fetchall() == [(499_500,)]
+
+
+def test_failure_in_one_version_cancels_the_reads_of_the_others(
+    filesystem: cep.CepFileSystem, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cancelled = threading.Event()
+
+    async def wait_or_fail(version: str) -> None:
+        if version == "failing@v1":
+            raise cep.RetryError("no leader")
+        try:
+            await asyncio.Event().wait()
+        finally:
+            cancelled.set()
+
+    monkeypatch.setattr(filesystem, "_refuse_alias", wait_or_fail)
+    with pytest.raises(cep.RetryError):
+        filesystem.cat_ranges(["waiting@v1/a", "failing@v1/a"], 0, 1, on_error="raise")
+    assert cancelled.wait(60)

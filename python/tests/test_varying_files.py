@@ -108,3 +108,9 @@ def test_edit_of_a_result_leaves_the_index_of_its_reader(cluster: LocalCluster) 
     content = bytes(xr.Dataset(coords={"x": [1.0, 2.0]}).to_netcdf(engine="scipy"))
     reader = cep.DatasetReader(f"{cluster.publish_files({'a': content})}/a")
     assert not np.shares_memory(reader.read().x.values, reader.read().x.values)
+
+
+def test_result_has_each_index_that_has_become_a_scalar(cluster: LocalCluster) -> None:
+    original = xr.Dataset({"a": ("x", [1, 2]), "b": ("y", [3, 4])}, {"x": [5, 6], "y": [7, 8]})
+    url = f"{cluster.publish_files({'a': bytes(original.to_netcdf(engine='scipy'))})}/a"
+    xr.testing.assert_equal(cep.read_dataset(url, "a", sel={"y": 8}), original.sel(y=8)[["a"]])
