@@ -128,6 +128,13 @@ impl Grants {
         });
     }
 
+    /// Discards a scheduler's table if it is of a later revision than `revision`.
+    pub fn discard_later_table(&self, revision: GrantRevision) {
+        if revision < self.get_known().signed_revision {
+            self.known.send_replace(KnownGrants::default());
+        }
+    }
+
     /// Adds the table that a node has stored. Call it before any other method.
     pub fn add_stored(&self, table: GrantTable) {
         (self.known).send_modify(|it| (it.table, it.coverage) = (table, GrantCoverage::Stored));

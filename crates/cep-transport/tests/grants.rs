@@ -140,6 +140,9 @@ fn change_has_only_the_new_grants_and_revocations() {
             .all(|it| scheduler.verify_grant(it))
     );
 
+    scheduler.grants().discard_later_table(1);
+    assert_eq!(sign_table(1, &Vec::new()), GrantTable::default());
+
     let create_list = |entries: &[(&str, u64)]| {
         let mut list = Revocations::default();
         entries

@@ -1,6 +1,6 @@
 use cep_layout::{NodeId, VersionId};
 use cep_messages::access::{AccessChange, Grant, GrantTable, NameSet, SignedGrant};
-use cep_messages::catalog::{CatalogCommand, CatalogReply};
+use cep_messages::catalog::{CatalogCommand, CatalogReply, Parent};
 use cep_messages::log::{Applied, Author, Change, Command, CommandResult};
 use cep_messages::publication::PublicationId;
 use cep_messages::repair::SettingsChange;
@@ -225,6 +225,30 @@ fn name_that_a_scheduler_credential_has_set_is_not_claimed() {
         (fixture.set_as(OPERATOR, dataset, create_publisher_change(""))).unwrap();
         assert_denied(fixture.set_as("bob", dataset, create_reader_change("bob")));
     }
+}
+
+#[test]
+fn rules_survive_a_snapshot_and_keep_a_reader_from_opening_a_child() {
+    let mut fixture = StateFixture::new();
+    (fixture.set_as(OPERATOR, "ocean", create_reader_change("cat"))).unwrap();
+    (fixture.set_as(OPERATOR, "ocean", create_owner_change("ann"))).unwrap();
+    let grants = fixture.state.access.list_grants();
+
+    fixture.state = cep_messages::decode(&cep_messages::encode(&fixture.state)).unwrap();
+
+    assert_eq!(fixture.state.access.list_grants(), grants);
+    assert_denied(fixture.state.access.check_reader("eve", "ocean"));
+    let open_child = Change::Catalog(CatalogCommand::OpenChild {
+        name: "ocean@v2".parse().unwrap(),
+        nonce: [0; 3],
+        parent: Parent {
+            name: "ocean@v1".parse().unwrap(),
+            removed_paths: Vec::new(),
+        },
+        publication: None,
+    });
+    assert_denied(fixture.apply_change("cat", open_child.clone()));
+    fixture.apply_change("ann", open_child).unwrap();
 }
 
 #[test]

@@ -102,9 +102,14 @@ async fn confirm_terms(sessions: &Sessions, role: Role, terms: watch::Sender<Opt
         let Ok(term) = leadership.wait_for(is_new).await.map(|it| it.term) else {
             return;
         };
-        // A restarted node has bytes from before this connection, so a deposed leader must not confirm its table.
-        if role != Role::Node || Box::pin(raft.wait_for_read_barrier()).await.is_ok() {
-            sessions.sign_grants();
+        let confirm = async {
+            // A restarted node has bytes from before this connection, so a deposed leader must not confirm its table.
+            if role == Role::Node {
+                raft.wait_for_read_barrier().await?;
+            }
+            sessions.complete_grants(term).await
+        };
+        if Box::pin(confirm).await.is_ok() {
             terms.send_replace(Some(term));
         } else if leadership.changed().await.is_err() {
             return;

@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use cep_messages::access::{GrantList, SignedGrant};
-use cep_messages::log::{Change, Command, CommandResult};
+use cep_messages::access::{Grant, GrantList, SignedGrant};
+use cep_messages::log::{Change, Command};
 use cep_messages::session::{CallError, FromScheduler};
 use tokio::time::sleep;
 
@@ -34,6 +34,22 @@ impl Sessions {
         });
     }
 
+    /// Returns once the endpoint's table has all that was committed before `term`. A leader serves before
+    /// it has applied that. All connections share one read barrier for each term.
+    pub(super) async fn complete_grants(&self, term: u64) -> Result<(), CallError> {
+        let mut completed_term = self.0.completed_term.lock().await;
+        if *completed_term != Some(term) {
+            self.0.raft.wait_for_read_barrier().await?;
+            // The table may be that of a diverged log, which this replica has abandoned since its start.
+            self.0.raft.read(|state| {
+                (self.0.endpoint.grants()).discard_later_table(state.access.get_grant_revision());
+            });
+            *completed_term = Some(term);
+        }
+        self.sign_grants();
+        Ok(())
+    }
+
     /// Adopts the later fields of the `offered` grants, and sends `client` those that it has outdated ones of.
     /// It fails if the term ends, and the client then offers them to the next leader.
     pub(super) async fn adopt_grants(
@@ -45,27 +61,36 @@ impl Sessions {
         let (_guard, mut later) = (self.0.adoption_lock.lock().await, Vec::new());
         let mut has_adopted = false;
         for signed in offered.into_grants() {
+            tokio::task::consume_budget().await;
             let SignedGrant { grant: offer, .. } = &signed;
-            let mut grant = raft.read(|state| state.access.get_grant(&offer.dataset));
-            if offer.revisions.has_later_field(&grant.revisions) {
-                if endpoint.verify_grant(&signed) {
-                    grant.adopt_lost_fields(offer);
-                    let proposer = Proposer::for_leader(raft.clone());
-                    let propose = || proposer.propose_change(Change::AdoptGrant(grant.clone()));
-                    self.retry_within_term(propose).await?;
-                    tracing::warn!(
-                        "adopted the rules of dataset {} from {:?}, since a restore has lost them",
-                        offer.dataset,
-                        client.identity.name
-                    );
-                    has_adopted = true;
+            let get_grant = || raft.read(|state| state.access.get_grant(&offer.dataset));
+            let is_later = |grant: &Grant| offer.revisions.has_later_field(&grant.revisions);
+            let mut grant = get_grant();
+            if is_later(&grant) {
+                if !endpoint.verify_grant(&signed) {
+                    continue;
                 }
+                // The change may only be committed and not yet applied here, as after an election.
+                self.retry_within_term(|| raft.wait_for_read_barrier())
+                    .await?;
+                grant = get_grant();
+            }
+            if is_later(&grant) {
+                grant.adopt_lost_fields(offer);
+                let proposer = Proposer::for_leader(raft.clone());
+                let propose = || proposer.propose_change(Change::AdoptGrant(grant.clone()));
+                self.retry_within_term(propose).await?;
+                tracing::warn!(
+                    "adopted the rules of dataset {} from {:?}, since a restore has lost them",
+                    offer.dataset,
+                    client.identity.name
+                );
+                has_adopted = true;
             } else if grant.revisions.has_later_field(&offer.revisions)
                 && raft.get_leadership().is_serving
             {
                 later.push(endpoint.grants().sign_grant(grant));
             }
-            tokio::task::consume_budget().await;
         }
         if !later.is_empty() {
             let (grants, is_complete) = (later.iter().collect(), false);
@@ -82,14 +107,14 @@ impl Sessions {
         Ok(())
     }
 
-    /// Repeats `propose` after each loss of the quorum. A client offers its grants only once in a term.
-    async fn retry_within_term<F: Future<Output = CommandResult>>(
+    /// Repeats `operation` after each loss of the quorum. A client offers its grants only once in a term.
+    async fn retry_within_term<T, F: Future<Output = Result<T, CallError>>>(
         &self,
-        propose: impl Fn() -> F,
-    ) -> CommandResult {
+        operation: impl Fn() -> F,
+    ) -> Result<T, CallError> {
         let term = self.0.raft.get_leadership().term;
         loop {
-            match propose().await {
+            match operation().await {
                 Err(CallError::Retry(_)) if self.0.raft.get_leadership().term == term => {
                     sleep(RETRY_DELAY).await
                 }

@@ -53,6 +53,8 @@ struct Shared {
     repair_status: Arc<parking_lot::Mutex<cep_messages::repair::RepairStatus>>,
     /// Held while offered grants are compared and committed, since many peers offer the same.
     adoption_lock: tokio::sync::Mutex<()>,
+    /// The last term in which [`Sessions::complete_grants`] has succeeded.
+    completed_term: tokio::sync::Mutex<Option<u64>>,
     /// Whether the replica has been ready since its start. Until then its state may be a snapshot.
     was_ready: AtomicBool,
 }
@@ -78,6 +80,7 @@ impl Sessions {
             counting_lock: Arc::default(),
             repair_status: Arc::default(),
             adoption_lock: tokio::sync::Mutex::default(),
+            completed_term: tokio::sync::Mutex::default(),
             was_ready: AtomicBool::new(false),
         })))
     }

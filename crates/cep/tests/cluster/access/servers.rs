@@ -251,7 +251,9 @@ async fn holder_protects_shared_bytes_also_after_a_restart_without_schedulers() 
     }
     let _replica = start_replica(&cluster, "scheduler-0", "");
     let _others = ["scheduler-1", "scheduler-2"].map(|name| start_replica(&cluster, name, ""));
-    chain.assert_reader(&cluster, "ann", "eve").await;
+    for target in [chain, layer] {
+        target.assert_reader(&cluster, "ann", "eve").await;
+    }
 }
 
 /// Starts a cluster with the unrestricted `ocean@v1` on its only node.
@@ -337,8 +339,12 @@ async fn new_reader_brings_its_grant_to_a_holder_that_reaches_no_scheduler() {
     let records = catalog::fetch_records(&client, version, &select_first_file()).await;
     let node = records.unwrap().segments[0].holders[0];
     holder.assert_reader(&cluster, "ann", "eve").await;
-    // It stands for a change that the holder has missed.
     let known = client.endpoint().grants().get_known().table.clone();
+    let peer = Endpoint::new(&load_config(&cluster, "cluster/node")).unwrap();
+    peer.add_relayed_grants(&known.get_grant("ocean").unwrap().sources);
+    let relayed = peer.grants().get_known().table.clone();
+    assert_eq!(relayed, known, "the leader's own grant cannot be passed on");
+    // It stands for a change that the holder has missed.
     let mut grant = known.get_grant("ocean").unwrap().merged.clone();
     grant.rules.readers = Some(["eve".to_owned()].into());
     grant.revisions.readers += 1;
