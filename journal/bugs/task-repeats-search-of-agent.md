@@ -8,7 +8,9 @@
 
 **Fix.** The task [inherits](../agent-handover.md) the unsupported ranges with their clocks, and the unanswered attempts of their holders.
 
-That left 31.3 s for some tasks. The control showed the same without an agent, for 9 of 16 workers and also in the previous release: the leader assigned the third replica only after 11 s.
-So a pull that is unanswered for 5 s now causes one test of each other holder of those bytes. The latest of 12 reports then came after 23.5 s.
+That left 31.3 s for some tasks. The control showed the same without an agent, for 9 of 16 workers and also in the previous release.
+The first guess was that the leader assigns the third replica late, so a pull that is unanswered for 5 s now causes one test of each other holder of those bytes.
+Two runs passed, and a later one had 31.3 s again. The request for a list opened a second connection, whose handshake counted as an answer and restarted the holder's 8 s.
+A handshake now answers no pull of another connection. With both changes, the latest of 64 reports came after 26.0 s.
 
 **Tests.** `reports/agent_doubles_detection_of_path_fault.py`, also with `CONTROL=1`, and `unanswered_pull_causes_one_test_of_each_other_replica`.

@@ -265,7 +265,10 @@ impl PoolState {
             (connection.pipeline).notify_readers(now, || Event::Activity, &mut self.outbox);
             // A handshake does not show which node has answered, so it ends no failure.
             if !(key.source.holder).is_some_and(|node| self.monitor.is_failing(node)) {
-                self.record_reply(now, key, Some(now), Some(0));
+                // Nor does it answer the pulls of another connection, whose responses the path may drop.
+                let mut pipelines = entry.connections.iter().map(|it| &it.pipeline);
+                let is_answer = pipelines.all(|it| it.get_oldest_pull_time().is_none());
+                self.record_reply(now, key, is_answer.then_some(now), Some(0));
             }
         } else {
             (connection.pipeline).notify_readers(now, || Event::Connected, &mut self.outbox);
