@@ -549,6 +549,10 @@ impl Driver {
                     worker.handle_lost(step.segment, &step.damaged);
                     worker.set_compared(step.segment, &step.compared);
                 });
+                if !step.damaged.is_empty() {
+                    // An agent would otherwise learn of them only after its next status.
+                    receiver.demand_changed.notify_one();
+                }
                 resumed_bytes += step.requested_bytes;
                 if Instant::now() >= deadline {
                     return Ok(DiskResult::Verified {

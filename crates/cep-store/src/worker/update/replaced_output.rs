@@ -26,7 +26,10 @@ impl StatePaths {
     /// Removes the replaced output at `path` from the state directory, if it exists.
     pub(super) fn remove_replaced_output(&self, path: &Path) -> Result<(), StoreError> {
         let reason = match self.remove_unmodified_files(path) {
-            Ok(()) => "it has files that were created or modified during the update".to_owned(),
+            Ok(()) => {
+                "it has files that were created or modified during the update, or were unreadable"
+                    .to_owned()
+            }
             Err(error @ StoreError::Cancelled) => return Err(error),
             Err(error) => error.to_string(),
         };
