@@ -370,10 +370,8 @@ fn replica_at_its_descriptor_limit_closes_clients_and_still_serves_other_replica
     let mut last_socket = sockets.pop().unwrap();
     last_socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     assert_eq!(last_socket.read(&mut [0]).unwrap(), 0);
-    assert_eq!(
-        get_replica_status(&cluster, &limited)["state"],
-        "unreachable"
-    );
+    // `cep status` has priority over other clients.
+    wait_until_caught_up(&cluster, &limited);
 
     // This recovery needs a reply or an acknowledgement from the limited replica.
     cluster.kill(&restarted);
