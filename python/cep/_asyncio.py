@@ -5,8 +5,8 @@ import inspect
 import itertools
 import threading
 import weakref
-from collections.abc import Awaitable, Generator, Iterable, Sequence
-from typing import Any, TypeVar
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable, Sequence
+from typing import Any, Generic, TypeVar
 
 from fsspec import asyn
 
@@ -84,12 +84,49 @@ def wait_for_operations(operations: Sequence["_native.Operation[_Value]"]) -> li
     if len(operations) < 2:
         return [operation.wait() for operation in operations]
 
-    results = gather_or_cancel(map(run_operation, operations))
-    future = asyncio.run_coroutine_threadsafe(results, get_loop())
+    task = BackgroundTask(lambda: gather_or_cancel(map(run_operation, operations)))
     try:
-        return future.result()
+        return task.wait_for_result()
     finally:
-        future.cancel()
+        task.cancel()
+
+
+class BackgroundTask(Generic[_Value]):
+    """Runs a coroutine on fsspec's event loop, for one other thread.
+
+    A signal handler can raise within the lock of a `concurrent.futures.Future`. That may leave it
+    held, which would block the event loop.
+    """
+
+    def __init__(self, create_coroutine: Callable[[], Coroutine[Any, Any, _Value]]) -> None:
+        self._loop, self._running_lock = get_loop(), threading.Lock()
+        self._task: asyncio.Task[_Value] | None = None
+        self._running_lock.acquire()
+        self._loop.call_soon_threadsafe(self._start_task, create_coroutine)
+
+    def _start_task(self, create_coroutine: Callable[[], Coroutine[Any, Any, _Value]]) -> None:
+        self._task = self._loop.create_task(create_coroutine())
+        self._task.add_done_callback(self._handle_completion)
+
+    def _handle_completion(self, task: "asyncio.Task[_Value]") -> None:
+        # asyncio logs an exception that nobody has retrieved.
+        if not task.cancelled():
+            task.exception()
+        self._running_lock.release()
+
+    def has_failed(self) -> bool:
+        task = self._task
+        return task is not None and task.done() and task.exception() is not None
+
+    def wait_for_result(self) -> _Value:
+        if self._task is None or not self._task.done():
+            self._running_lock.acquire()
+        assert self._task is not None
+        return self._task.result()
+
+    def cancel(self) -> None:
+        if self._task is None or not self._task.done():
+            self._loop.call_soon_threadsafe(lambda: self._task and self._task.cancel())
 
 
 def get_loop() -> asyncio.AbstractEventLoop:

@@ -12,12 +12,13 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial
 from itertools import accumulate
 from typing import NamedTuple, TypeAlias
 
 from cep import _native
 from cep._arguments import convert_patterns, join_url, split_url
-from cep._asyncio import get_loop, run_operation
+from cep._asyncio import BackgroundTask, run_operation
 from cep._formats import EncodedArray, Selection
 from cep._indexes import find_chunk_starts
 from cep._ranges import LazyRanges
@@ -71,15 +72,12 @@ def monitor_availability(client: Client, selections: Sequence[TileSelection]) ->
     versions = defaultdict(list)
     for selection in selections:
         versions[split_url(selection.array.url)[0]].append(selection)
-    futures = [
-        asyncio.run_coroutine_threadsafe(_log_losses(client, *item), get_loop())
-        for item in versions.items()
-    ]
+    tasks = [BackgroundTask(partial(_log_losses, client, *item)) for item in versions.items()]
     try:
         yield
     finally:
-        for future in futures:
-            future.cancel()
+        for task in tasks:
+            task.cancel()
 
 
 def monitor_later_requests(

@@ -1,18 +1,16 @@
 """Where the readers of dataset formats get their bytes. A URL here has no protocol."""
 
-import asyncio
 import io
 import sys
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from functools import partial
 from typing import NamedTuple, Protocol, TypeAlias, TypeVar
 
 from cep._arguments import NativeRead, build_pattern_read, build_slice_read, split_url
-from cep._asyncio import gather_or_cancel, get_loop, run_operation, wait_for_operations
+from cep._asyncio import BackgroundTask, gather_or_cancel, run_operation, wait_for_operations
 from cep._file import SmallReadCache
 from cep._strided import MAX_REQUEST_PATTERN_COUNT
 from cep.client import Client, get_cached_size, iter_stream, read_with_block, try_read
@@ -260,18 +258,20 @@ def _check_result(read: Read, result: bytes | Exception) -> bytes | None:
 
 
 @contextmanager
-def start_reads(storage: Storage, reads: Sequence[Read]) -> Iterator[Future[list[bytes | None]]]:
+def start_reads(
+    storage: Storage, reads: Sequence[Read]
+) -> Iterator[BackgroundTask[list[bytes | None]]]:
     """Runs `reads` in the background, and cancels them on exit."""
-    future = asyncio.run_coroutine_threadsafe(storage.read_many(reads), get_loop())
+    task = BackgroundTask(partial(storage.read_many, reads))
     try:
-        yield future
+        yield task
     finally:
-        future.cancel()
+        task.cancel()
 
 
 def execute_reads(storage: Storage, reads: Sequence[Read]) -> list[bytes | None]:
     """Returns the results of `reads`. `KeyboardInterrupt` cancels them."""
     if not reads:
         return []
-    with start_reads(storage, reads) as future:
-        return future.result()
+    with start_reads(storage, reads) as task:
+        return task.wait_for_result()

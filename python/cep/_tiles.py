@@ -270,15 +270,15 @@ class Prefetch(ExitStack):
         check_result_size(_count_result_bytes(requests))
         self._results, self._blocks = _plan_results(requests)
         reads = [read for block in self._blocks for read in _get_reads(block)]
-        self._future = self.enter_context(start_reads(storage, reads))
+        self._task = self.enter_context(start_reads(storage, reads))
 
     def has_failed(self) -> bool:
         """Returns whether a read has already failed."""
-        return self._future.done() and self._future.exception() is not None
+        return self._task.has_failed()
 
     def wait_for_arrays(self) -> list[NDArray[Any]]:
         """Returns the result of `load_arrays`."""
-        _decode_blocks(self._blocks, _drain_results(self._future.result()))
+        _decode_blocks(self._blocks, _drain_results(self._task.wait_for_result()))
         return [result.get_values() for result in self._results]
 
 

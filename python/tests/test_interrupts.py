@@ -8,13 +8,12 @@ from pathlib import Path
 from types import FrameType
 
 import numpy as np
-import pytest
 import xarray as xr
 from local_cluster import LocalCluster
 
 import cep
 
-MODULE_NAMES = ("cep._fork", "cep._formats.netcdf4", "cep._storage")
+MODULE_NAMES = ("cep._asyncio", "cep._fork", "cep._formats.netcdf4", "cep._storage", "threading")
 
 
 def read_with_interrupt(reader: cep.DatasetReader, call_index: int) -> KeyboardInterrupt | None:
@@ -41,7 +40,6 @@ def read_with_interrupt(reader: cep.DatasetReader, call_index: int) -> KeyboardI
     return None
 
 
-@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 def test_reader_works_after_an_interrupt_in_any_call(cluster: LocalCluster, tmp_path: Path) -> None:
     original = xr.Dataset({"v": ("x", np.arange(8.0))})
     original.to_netcdf(tmp_path / "a.nc", encoding={"v": {"zlib": True}})
