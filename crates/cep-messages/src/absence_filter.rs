@@ -3,21 +3,12 @@
 use std::hash::{DefaultHasher, Hasher};
 
 use cep_layout::RangeSet;
-use serde::{Deserialize, Serialize};
 
+pub use crate::pull::AbsenceFilter;
 use crate::pull::Absences;
 
 /// The limit of the runs of segment IDs in a filter. Beyond it, the filter selects their bounds.
 const MAX_FILTER_RUN_COUNT: usize = 64;
-
-/// The part of a holder's [`Absences`] that a recipient asks for. The default is the whole list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AbsenceFilter {
-    /// The IDs of the needed segments, or `None` for all.
-    pub segment_ids: Option<RangeSet>,
-    /// The [`Absences::digest`] of the list that the recipient has.
-    pub known_digest: Option<u64>,
-}
 
 /// Returns a superset of `left` and `right` that has few runs.
 pub fn unite_segment_ids(left: &RangeSet, right: &RangeSet) -> RangeSet {

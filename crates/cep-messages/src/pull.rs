@@ -11,7 +11,6 @@ use cep_layout::{NodeId, PeerId, RangeSet, SegmentId, VersionId};
 use cep_proof::Anchors;
 use serde::{Deserialize, Serialize};
 
-use crate::absence_filter::AbsenceFilter;
 use crate::access::GrantList;
 use crate::cache::Site;
 use crate::dispatch::Rank;
@@ -118,6 +117,15 @@ pub struct Absences {
     pub digest: Option<u64>,
     /// Whether the entries are omitted, because the recipient has those of `digest`.
     pub is_unchanged: bool,
+}
+
+/// The part of a holder's [`Absences`] that a recipient asks for. The default is the whole list.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbsenceFilter {
+    /// The IDs of the needed segments, or `None` for all.
+    pub segment_ids: Option<RangeSet>,
+    /// The [`Absences::digest`] of the list that the recipient has.
+    pub known_digest: Option<u64>,
 }
 
 impl Absences {

@@ -7,6 +7,7 @@
 mod changes;
 mod copies;
 mod policy;
+mod policy_state;
 mod reconciliation;
 mod records;
 mod replicas;
@@ -60,7 +61,7 @@ pub(super) struct TaskRunner {
     running: Mutex<BTreeMap<TaskId, Arc<AtomicU64>>>,
     changes: ChangeTracker,
     records: records::RecordQueue,
-    policy: policy::PolicyState,
+    policy: policy_state::PolicyState,
     has_pending_replica: Notify,
     /// Signalled when the store has holdings to announce.
     pub holdings_changed: Notify,

@@ -3,39 +3,13 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use cep_messages::copy_policy::NodePolicy;
 use cep_session::Error;
-use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::{RETRY_DELAY, TaskRunner};
 
 /// The time between two attempts to write to a disk that refuses it.
 const STORE_RETRY_DELAY: Duration = Duration::from_secs(60);
-
-#[derive(Default)]
-pub(super) struct PolicyState {
-    current: Mutex<NodePolicy>,
-    /// Locked during a write.
-    stored: tokio::sync::Mutex<NodePolicy>,
-    has_changed: Notify,
-}
-
-impl PolicyState {
-    pub fn get_current(&self) -> NodePolicy {
-        *self.current.lock()
-    }
-
-    /// Takes the policy of a leader. A deposed one may lack the last target.
-    pub fn follow_leader(&self, mut policy: NodePolicy) {
-        let mut current = self.current.lock();
-        policy.target_revision = policy.target_revision.max(current.target_revision);
-        if std::mem::replace(&mut *current, policy) != policy {
-            self.has_changed.notify_one();
-        }
-    }
-}
 
 impl TaskRunner {
     /// Must precede the first poll, which shows the policy to the leader.

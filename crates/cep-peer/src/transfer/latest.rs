@@ -6,11 +6,7 @@ use cep_layout::{Hash, VersionName};
 use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::{StoredRequest, read_unfinished_request};
 
-use super::{Destination, Query};
-
-/// Identifies the stored request of a query that the user has spelled with `NAME@latest`.
-#[derive(Clone, Copy, Debug)]
-pub struct AliasKey(pub(super) Hash);
+use super::{AliasKey, Destination, Query};
 
 impl Query {
     /// Replaces `NAME@latest` by the name of a version, and does nothing for any other name.

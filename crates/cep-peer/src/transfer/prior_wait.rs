@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::latest::AliasKey;
+use super::query::AliasKey;
 
 /// What the caller has waited for before it starts a transfer.
 pub struct PriorWait {

@@ -13,7 +13,11 @@ use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::{OutputForm, read_request};
 use serde::Serialize;
 
-use super::{AliasKey, Holders};
+use super::Holders;
+
+/// Identifies the stored request of a query that the user has spelled with `NAME@latest`.
+#[derive(Clone, Copy, Debug)]
+pub struct AliasKey(pub(super) Hash);
 
 /// Bytes of one version.
 #[derive(Clone, Debug, Serialize)]

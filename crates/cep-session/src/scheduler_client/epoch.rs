@@ -9,23 +9,6 @@ use cep_messages::epoch::{Epoch, EpochRefusal};
 use cep_messages::session::Leadership;
 use tokio::sync::watch;
 
-use super::SchedulerClient;
-
-impl SchedulerClient {
-    /// Returns the latest epoch that this client has seen. A later one may have lost sealed versions.
-    pub fn watch_epoch(&self) -> watch::Receiver<Epoch> {
-        self.addresses.known_epoch().subscribe()
-    }
-
-    /// Binds the digests that `parent` had bound when its process forked this one.
-    pub fn inherit_digests(&self, parent: &Self) {
-        // A thread that held the lock at the fork does not exist here.
-        if let Some(digests) = parent.bound_digests.try_lock() {
-            self.bound_digests.lock().clone_from(&digests);
-        }
-    }
-}
-
 /// Shared by the clients that descend from one configuration.
 #[derive(Default)]
 pub(super) struct KnownEpoch(watch::Sender<Epoch>);

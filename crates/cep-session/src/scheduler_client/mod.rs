@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::{Hash, Location, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
+use cep_messages::epoch::Epoch;
 use cep_messages::operation::{Attempt, OperationId};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Reply};
 use cep_transport::{Config, Endpoint, GrantCoverage, SchedulerAddress, Service};
@@ -168,6 +169,19 @@ impl SchedulerClient {
     pub fn bind_digest(&self, version: &VersionInfo) {
         let mut digests = self.bound_digests.lock();
         (digests.entry(version.name.clone())).or_insert(version.digest);
+    }
+
+    /// Returns the latest epoch that this client has seen. A later one may have lost sealed versions.
+    pub fn watch_epoch(&self) -> watch::Receiver<Epoch> {
+        self.addresses.known_epoch().subscribe()
+    }
+
+    /// Binds the digests that `parent` had bound when its process forked this one.
+    pub fn inherit_digests(&self, parent: &Self) {
+        // A thread that held the lock at the fork does not exist here.
+        if let Some(digests) = parent.bound_digests.try_lock() {
+            self.bound_digests.lock().clone_from(&digests);
+        }
     }
 
     /// Fails if the name of `version` is bound to another digest.

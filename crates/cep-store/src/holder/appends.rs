@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use self::signatures::find_header_end;
+use self::signatures::{describe_refusal, find_header_end};
 use super::error::HolderError;
 use super::progress::record_progress;
 use super::scanned_file::ScannedFile;
@@ -184,12 +184,6 @@ fn is_metadata_file(path: &Path) -> bool {
 
 fn is_chunk_key(path: &Path) -> bool {
     parse_chunk_indexes(path).is_some_and(|indexes| !indexes.is_empty())
-}
-
-fn describe_refusal(path: &Path, reason: &str) -> HolderError {
-    HolderError::Invalid(format!(
-        "cannot publish {path:?} with --appendable: {reason}"
-    ))
 }
 
 fn read_json(path: &Path) -> Result<Option<Value>, HolderError> {

@@ -6,7 +6,6 @@
 //! index, the catalog records it, and only a confirmed removal deletes it. The copies of a
 //! failed publication go with it, and those of a replaced one at the seal, until which it may return.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::ops::Range;
@@ -14,7 +13,6 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
-use super::binding::{Binding, BoundSegment};
 use super::error::HolderError;
 use super::file_names::{COPY_PREFIX, PRESERVE_EXTENSION};
 use super::free_space::{MAX_RESERVED_BYTES, check_free_space};
@@ -22,11 +20,11 @@ use super::index_file::read_index;
 use super::part::Part;
 use super::progress::{record_progress, run_steps_in_parallel};
 use super::source_file::{Fingerprint, SourceFile};
-use crate::files::{copy_file, get_parent_directory, ignore_not_found, sync_file};
+use crate::files::{get_parent_directory, sync_file};
 use crate::io_error::IoContext;
 
 const COPY_STEP_BYTES: u64 = 8 << 20;
-const COPIES_LABEL: &str = "copies of --appendable";
+pub(super) const COPIES_LABEL: &str = "copies of --appendable";
 
 /// Returns the indexes of the parts to preserve of the publication at `incoming_path`, if it is appendable.
 pub(super) fn read_preserved_indexes(
@@ -73,51 +71,7 @@ pub(super) fn preserve_parts(
     Ok(())
 }
 
-/// Durably copies the `segments` of a replica beside `trees_path`, and makes those copies their files.
-pub(super) fn preserve_segments<'a>(
-    segments: impl Iterator<Item = &'a mut BoundSegment>,
-    trees_path: &Path,
-) -> Result<(), HolderError> {
-    for bound in segments {
-        let path = trees_path.with_extension(format!("{COPY_PREFIX}{}", bound.id));
-        let (directory, byte_count) = (get_parent_directory(&path), bound.extent.byte_count());
-        check_free_space(directory, COPIES_LABEL, byte_count, MAX_RESERVED_BYTES)?;
-        bound.source = copy_bytes(&bound.source, bound.extent.bounds(), path)?;
-    }
-    Ok(())
-}
-
-/// Gives the copies of `binding` that `locate` finds a further name beside `trees_path`, and uses that.
-pub(super) fn link_copies(
-    binding: &mut Binding,
-    trees_path: &Path,
-    locate: impl Fn(&BoundSegment) -> Option<PathBuf>,
-) -> Result<(), HolderError> {
-    let trees_path = std::path::absolute(trees_path).context("resolve", trees_path)?;
-    let mut links = BTreeMap::new();
-    for bound in &mut binding.segments {
-        if let Some(source) = locate(bound) {
-            // The names of the node's other copies have the numbers of their publications.
-            let extension = format!("{COPY_PREFIX}{:016x}", rand::random::<u64>());
-            bound.source.path = links
-                .entry(source)
-                .or_insert(trees_path.with_extension(extension))
-                .clone();
-        }
-    }
-    links
-        .iter()
-        .try_for_each(|(source, link)| link_file(source, link))
-}
-
-/// Gives the synced file `source` the further name `target`, unless it is missing.
-pub(super) fn link_file(source: &Path, target: &Path) -> Result<(), HolderError> {
-    let copy = |_| copy_file(source, target).and_then(|file| sync_file(&file));
-    let result = ignore_not_found(fs::hard_link(source, target).or_else(copy));
-    Ok(result.map(drop).context("create", target)?)
-}
-
-fn copy_bytes(
+pub(super) fn copy_bytes(
     source: &SourceFile,
     bounds: Range<u64>,
     path: PathBuf,

@@ -3,6 +3,7 @@
 mod index_check;
 mod merge;
 mod policy;
+mod preserved_copies;
 mod release;
 mod reload;
 mod removal;

@@ -7,6 +7,7 @@ mod fingerprint;
 mod links;
 mod monitoring;
 mod removal;
+mod sync_state;
 mod syncing;
 
 use std::cmp::Ordering;
@@ -25,7 +26,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat};
 use rustix::io::Errno;
 
-use self::syncing::SyncState;
+use self::sync_state::SyncState;
 use super::error::StoreError;
 use super::state::{is_file_at, remove_path};
 use super::write_hints::write_and_start_writeback;

@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::describe_refusal;
 use crate::holder::error::HolderError;
 use crate::io_error::IoContext;
 
@@ -69,4 +68,10 @@ fn has_bytes(file: &File, expected: &[u8], offset: u64) -> io::Result<bool> {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(false),
         result => result.map(|()| actual == expected),
     }
+}
+
+pub(super) fn describe_refusal(path: &Path, reason: &str) -> HolderError {
+    HolderError::Invalid(format!(
+        "cannot publish {path:?} with --appendable: {reason}"
+    ))
 }

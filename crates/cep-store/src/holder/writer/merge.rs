@@ -8,11 +8,11 @@ use std::path::Path;
 
 use super::HolderWriter;
 use super::index_check::rebuild_binding;
+use super::preserved_copies::link_copies;
 use super::removal::list_entries;
 use crate::files::{copy_file, ignore_not_found, sync_file};
 use crate::holder::error::HolderError;
 use crate::holder::file_names::{DATA_EXTENSION, EDGES_EXTENSION, TREES_EXTENSION};
-use crate::holder::preserved::link_copies;
 use crate::holder::version::{HeldVersion, is_stored_as_pinned};
 use crate::io_error::IoContext;
 

@@ -11,6 +11,7 @@ use cep_layout::{RangeSet, VersionId, VersionInfo};
 use cep_messages::publication::{PublicationId, PublicationState};
 
 use super::HolderWriter;
+use super::preserved_copies::{link_copies, link_file, preserve_segments};
 use super::removal::list_entries;
 use crate::files::{ignore_not_found, sync_directory};
 use crate::holder::binding::{Binding, BoundSegment, SealedRecords};
@@ -18,7 +19,6 @@ use crate::holder::error::HolderError;
 use crate::holder::file_names::{EDGES_EXTENSION, TREES_EXTENSION};
 use crate::holder::fragment::FetchBlock;
 use crate::holder::index_file::{read_optional_index, write_index};
-use crate::holder::preserved::{link_copies, link_file, preserve_segments};
 use crate::holder::{replica, run_on_all_cores};
 use crate::io_error::IoContext;
 

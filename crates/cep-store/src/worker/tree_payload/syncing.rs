@@ -4,16 +4,17 @@
 //! misses it if another program has been told, or if the inode has left the cache. So each write is
 //! covered by a descriptor that is older: one of its file, or that of the root, through `syncfs`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 
 use cep_layout::FileId;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::RwLockReadGuard;
 use rustix::fs::OFlags;
 use rustix::process::{Resource, getrlimit};
 
+use super::sync_state::UnsyncedFiles;
 use super::{TreePayload, list_directories};
 use crate::files::{
     evict_cached_pages, evict_clean_pages, has_reliable_syncfs, ignore_not_found, sync_filesystem,
@@ -29,26 +30,6 @@ const MAX_FSYNC_FILE_COUNT: usize = 64;
 /// The bounds of the number of open files at which a writer has to sync, where `syncfs` cannot cover more.
 const MIN_DESCRIPTOR_LIMIT: usize = 2;
 const MAX_DESCRIPTOR_LIMIT: usize = 4096;
-
-#[derive(Default)]
-struct UnsyncedFiles {
-    /// Each file, with a descriptor that precedes its unsynced writes if this run keeps one.
-    files: BTreeMap<FileId, Option<File>>,
-    descriptor_count: usize,
-    /// Whether a written file has no descriptor.
-    needs_syncfs: bool,
-}
-
-#[derive(Default)]
-pub(super) struct SyncState {
-    /// Shared during each write, and exclusive while a sync takes `unsynced`.
-    write_gate: RwLock<()>,
-    unsynced: Mutex<UnsyncedFiles>,
-    /// Whether a sync has failed. The mutex serializes them.
-    has_failed: Mutex<bool>,
-    /// The files that have been synced since their pages were last released.
-    synced_files: Mutex<BTreeSet<FileId>>,
-}
 
 impl TreePayload {
     /// Opens `file` for a write that the next `sync` covers, if it ends before the guard is dropped.
