@@ -14,7 +14,7 @@ use fuser::{
 use futures_util::FutureExt;
 use tokio::runtime::Handle;
 
-use crate::filesystem::{DOT_ENTRIES, Filesystem, get_entry_timeout};
+use crate::filesystem::{Call, DOT_ENTRIES, Filesystem, get_entry_timeout};
 use crate::inodes::BLOCK_BYTES;
 use crate::substitutes::get_last_name;
 use crate::waits;
@@ -144,9 +144,11 @@ impl fuser::Filesystem for Adapter {
         // The kernel repeats only a call with a path.
         let (thread_id, has_path) = (request.pid(), handle.is_none());
         let get = |filesystem: Arc<Filesystem>| async move {
-            let result = filesystem
-                .get_attributes(has_path.then_some(thread_id), number)
-                .await;
+            let call = match has_path {
+                true => Call::Stat(thread_id),
+                false => Call::Other,
+            };
+            let result = filesystem.get_attributes(call, number).await;
             // The other calls are seeks, and reads through the page cache.
             if let (Err(error), false) = (&result, has_path) {
                 filesystem.handle_read_error(thread_id, *error).await;
@@ -161,10 +163,14 @@ impl fuser::Filesystem for Adapter {
         });
     }
 
-    fn access(&self, request: &Request, number: INodeNo, _: AccessFlags, reply: ReplyEmpty) {
-        let thread_id = Some(request.pid());
+    fn access(&self, request: &Request, number: INodeNo, flags: AccessFlags, reply: ReplyEmpty) {
+        // `chdir` asks for `X_OK`.
+        let call = match flags.contains(AccessFlags::X_OK) {
+            true => Call::Other,
+            false => Call::Stat(request.pid()),
+        };
         let get = |filesystem: Arc<Filesystem>| async move {
-            filesystem.get_attributes(thread_id, number).await
+            filesystem.get_attributes(call, number).await
         };
         self.run_operation(get, |_, result| match result {
             Ok(_) => reply.ok(),
@@ -244,11 +250,18 @@ impl fuser::Filesystem for Adapter {
         reply.ok();
     }
 
-    fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        match self.filesystem.open_directory(request.pid(), number) {
+    fn opendir(&self, request: &Request, number: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        let call = match flags.0 & libc::O_DIRECTORY {
+            0 => Call::Open(request.pid()),
+            _ => Call::Other,
+        };
+        let open = |filesystem: Arc<Filesystem>| async move {
+            filesystem.open_directory(call, number).await
+        };
+        self.run_operation(open, |_, result| match result {
             Ok(handle) => reply.opened(handle, FopenFlags::empty()),
             Err(error) => reply.error(error),
-        }
+        });
     }
 
     fn readdirplus(

@@ -22,6 +22,7 @@ use crate::reader_thread::{is_refusing_links, is_thread_hidden};
 use crate::substitutes::{Substitute, SubstituteKind, SubstituteTable};
 use crate::unchecked_readers::UncheckedReaders;
 use crate::waits::{Request, Subject, Waits, convert_error};
+use crate::zarr_readers::{ZarrDirectories, ZarrLibrary, find_zarr_library};
 
 /// How long the kernel keeps a name within a version. Names never change, and an invalid version
 /// fails every `stat` and `open` below it.
@@ -30,6 +31,17 @@ const ENTRY_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const EXCLUSIVE_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The entries that precede the children in a listing.
 pub const DOT_ENTRIES: [&str; 2] = [".", ".."];
+
+/// The call of a thread for which the kernel has sent a request.
+#[derive(Clone, Copy)]
+pub enum Call {
+    /// `stat` or `access` by the thread with this ID.
+    Stat(u32),
+    /// `open` by the thread with this ID.
+    Open(u32),
+    /// A call that the kernel would not repeat, or that needs a directory.
+    Other,
+}
 
 pub struct Filesystem {
     namespace: Arc<Namespace>,
@@ -41,6 +53,7 @@ pub struct Filesystem {
     pub waits: Waits,
     pub invalidator: Invalidator,
     unchecked_readers: UncheckedReaders,
+    zarr_directories: ZarrDirectories,
     next_handle: AtomicU64,
     started_read_count: AtomicU64,
     finished_read_count: AtomicU64,
@@ -68,6 +81,7 @@ impl Filesystem {
             files: OpenFiles::default(),
             invalidator: Invalidator::default(),
             unchecked_readers: UncheckedReaders::default(),
+            zarr_directories: ZarrDirectories::default(),
             next_handle: AtomicU64::default(),
             started_read_count: AtomicU64::default(),
             finished_read_count: AtomicU64::default(),
@@ -94,8 +108,11 @@ impl Filesystem {
         range: Range<u64>,
         is_direct: bool,
     ) -> Result<Vec<Bytes>, Errno> {
-        // A substitute has no open file.
-        let file = self.files.get(handle).ok_or(Errno::EIO)?;
+        let Some(file) = self.files.get(handle) else {
+            // A substitute has no open file.
+            self.handle_read_error(request.thread_id, Errno::EIO).await;
+            return Err(Errno::EIO);
+        };
         self.started_read_count.fetch_add(1, Ordering::SeqCst);
         let result = file
             .read(&self.waits, request, range.clone(), is_direct)
@@ -165,6 +182,11 @@ impl Filesystem {
             let number = self.substitutes.record_lookup(substitute.clone());
             Ok((substitute.get_attributes(number), false))
         };
+        let refuse_lookup = async |version: Arc<Version>| {
+            let thread_id = request.thread_id;
+            find_zarr_library(thread_id).await.ok_or(Errno::EIO)?;
+            record_substitute(self.substitutes.create_refused(thread_id, version, &path))
+        };
         if let Some(version) = version.clone() {
             let is_valid = version.check().await.is_ok();
             if parent == INodeNo::ROOT {
@@ -172,10 +194,7 @@ impl Filesystem {
                 return record_inode(Inode { version, entry }, is_valid);
             }
             if !is_valid {
-                let thread_id = request.thread_id;
-                return record_substitute(
-                    self.substitutes.create_refused(thread_id, version, &path),
-                );
+                return refuse_lookup(version).await;
             }
             if let Some(directory) = self.inodes.find_directory(&path) {
                 return record_inode(Inode::clone(&directory), true);
@@ -200,8 +219,7 @@ impl Filesystem {
             biased;
             result = self.wait_for_leader(request, &path, attempt) => match (result, &version) {
                 (Err(Errno::EIO), Some(version)) if version.check().await.is_err() => {
-                    let (thread_id, version) = (request.thread_id, version.clone());
-                    record_substitute(self.substitutes.create_refused(thread_id, version, &path))
+                    refuse_lookup(version.clone()).await
                 }
                 (result, _) => record_inode(result?, true),
             },
@@ -212,43 +230,45 @@ impl Filesystem {
         }
     }
 
-    /// Returns the error for `path` of a version that may not be read. `thread_id` is that of a call
-    /// which the kernel would repeat.
-    fn refuse_path(&self, thread_id: Option<u32>, path: &str) -> Errno {
-        match thread_id.is_some_and(|id| self.substitutes.start_chunk_retry(id, path)) {
-            true => Errno::ESTALE,
-            false => Errno::EIO,
+    /// Returns the error of `call` for `path` of a version that may not be read.
+    async fn refuse_path(&self, call: Call, path: &str) -> Errno {
+        let (Call::Stat(thread_id) | Call::Open(thread_id)) = call else {
+            return Errno::EIO;
+        };
+        if !self.zarr_directories.contains_chunk(path) {
+            return Errno::EIO;
+        }
+        match (find_zarr_library(thread_id).await, call) {
+            (Some(ZarrLibrary::Gdal), _) | (Some(ZarrLibrary::ZarrPython), Call::Stat(_)) => {
+                self.substitutes.start_chunk_retry(thread_id, path);
+                Errno::ESTALE
+            }
+            _ => Errno::EIO,
         }
     }
 
     /// Succeeds for a file. For a link, the repeated lookup waits.
-    fn check_substitute(
-        &self,
-        thread_id: Option<u32>,
-        substitute: &Substitute,
-    ) -> Result<(), Errno> {
+    async fn check_substitute(&self, call: Call, substitute: &Substitute) -> Result<(), Errno> {
         match substitute.kind {
             SubstituteKind::Link => Err(Errno::ESTALE),
-            SubstituteKind::Directory(_) => Err(self.refuse_path(thread_id, &substitute.path)),
+            SubstituteKind::Directory(_) => Err(self.refuse_path(call, &substitute.path).await),
             SubstituteKind::File => {
-                (self.substitutes).end_chunk_retry(thread_id.unwrap_or(0), substitute.path.clone());
+                if let Call::Stat(thread_id) | Call::Open(thread_id) = call {
+                    (self.substitutes).end_chunk_retry(thread_id, substitute.path.clone());
+                }
                 Ok(())
             }
         }
     }
 
     /// Returns the inode `number` if its version may still be read.
-    async fn get_valid_inode(
-        &self,
-        thread_id: Option<u32>,
-        number: INodeNo,
-    ) -> Result<Arc<Inode>, Errno> {
+    async fn get_valid_inode(&self, call: Call, number: INodeNo) -> Result<Arc<Inode>, Errno> {
         let inode = self.inodes.get(number).ok_or(Errno::ESTALE)?;
         match inode.version.check().await {
             _ if self.waits.is_exiting() => Err(Errno::ENOTCONN),
             Ok(_) => Ok(inode),
             Err(_) if inode.entry.length.is_some() => {
-                Err(self.refuse_path(thread_id, &inode.get_path()))
+                Err(self.refuse_path(call, &inode.get_path()).await)
             }
             Err(error) => Err(convert_error(error)),
         }
@@ -257,20 +277,18 @@ impl Filesystem {
     /// Also returns whether the kernel may cache them.
     pub async fn get_attributes(
         &self,
-        thread_id: Option<u32>,
+        call: Call,
         number: INodeNo,
     ) -> Result<(FileAttr, bool), Errno> {
         if number == INodeNo::ROOT {
             return Ok((build_attributes(number, None, self.mounted_at), true));
         }
         if let Some(substitute) = self.substitutes.get(number) {
-            self.check_substitute(thread_id, &substitute)?;
+            self.check_substitute(call, &substitute).await?;
             return Ok((substitute.get_attributes(number), false));
         }
         Ok((
-            self.get_valid_inode(thread_id, number)
-                .await?
-                .get_attributes(),
+            self.get_valid_inode(call, number).await?.get_attributes(),
             true,
         ))
     }
@@ -284,12 +302,14 @@ impl Filesystem {
     ) -> Result<(FileHandle, FopenFlags), Errno> {
         let (handle, mut flags) = (self.create_handle(), FopenFlags::FOPEN_KEEP_CACHE);
         if let Some(substitute) = self.substitutes.get(number) {
-            self.check_substitute(Some(thread_id), &substitute)?;
+            self.check_substitute(Call::Open(thread_id), &substitute)
+                .await?;
             return Ok((handle, FopenFlags::FOPEN_DIRECT_IO));
         }
-        let inode = self.get_valid_inode(Some(thread_id), number).await?;
+        let inode = self.get_valid_inode(Call::Open(thread_id), number).await?;
         let file = self.namespace.open_file(&inode.version, &inode.entry);
         let file = file.map_err(|_| Errno::EISDIR)?;
+        self.zarr_directories.record_open(&inode.get_path());
         // While a reader waits for a page, the kernel itself tells a fatal signal from a handled one.
         // The mount can do that only for a thread that it sees.
         let is_hidden = is_thread_hidden(thread_id);
@@ -303,9 +323,9 @@ impl Filesystem {
         Ok((handle, flags))
     }
 
-    pub fn open_directory(&self, thread_id: u32, number: INodeNo) -> Result<FileHandle, Errno> {
+    pub async fn open_directory(&self, call: Call, number: INodeNo) -> Result<FileHandle, Errno> {
         if let Some(substitute) = self.substitutes.get(number) {
-            self.check_substitute(Some(thread_id), &substitute)?;
+            self.check_substitute(call, &substitute).await?;
         }
         Ok(self.create_handle())
     }
@@ -343,7 +363,7 @@ impl Filesystem {
             };
             return Ok(children.map(build_child).collect());
         }
-        let directory = self.get_valid_inode(None, number).await?;
+        let directory = self.get_valid_inode(Call::Other, number).await?;
         let start = FileId::try_from(position).map_err(|_| Errno::EINVAL)?;
         let list =
             || (self.namespace).list_page(&directory.version, &directory.entry, false, start);

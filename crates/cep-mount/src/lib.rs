@@ -14,6 +14,7 @@ mod split_reads;
 mod substitutes;
 mod unchecked_readers;
 mod waits;
+mod zarr_readers;
 
 use std::io;
 use std::sync::Arc;

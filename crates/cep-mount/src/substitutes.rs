@@ -6,13 +6,14 @@
 //!
 //! **A directory or file** keeps Zarr from reading a removed or denied version as fill values.
 //! zarr-python 2 and GDAL take any error of `stat` or `open` for an absent chunk, and report only a
-//! failed `read`. So each name of such a version is a directory that cannot be used. If a call ends at
-//! a chunk's name, `ESTALE` makes the kernel look it up again, and it is then a file that cannot be read.
+//! failed `read`. So for the processes that `zarr_readers` recognizes, each name of such a version is a
+//! directory that cannot be used. If a call ends at a chunk's name, `ESTALE` makes the kernel look it up
+//! again, and it is then a file that cannot be read.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use cep_vfs::{Version, is_chunk_key};
+use cep_vfs::Version;
 use fuser::{FileAttr, FileType, INodeNo};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -54,7 +55,8 @@ impl Substitute {
         let length = (kind != FileType::Directory).then_some(FILE_BYTES);
         FileAttr {
             kind,
-            ..build_attributes(number, length, SystemTime::UNIX_EPOCH)
+            // A local copy must not look up to date.
+            ..build_attributes(number, length, SystemTime::now())
         }
     }
 }
@@ -96,21 +98,13 @@ impl SubstituteTable {
         Substitute { kind, path: key.1 }
     }
 
-    /// Returns whether `path` of a refused version names a chunk. If so, it is a file for the next
-    /// lookups of `thread_id`, until [`Self::end_chunk_retry`].
-    pub fn start_chunk_retry(&self, thread_id: u32, path: &str) -> bool {
-        let is_chunk = is_chunk_key(path);
-        if is_chunk {
-            (self.0.lock().retried_chunks).insert((thread_id, path.into()), Instant::now());
-        }
-        is_chunk
+    /// Makes `path` a file for the next lookups of `thread_id`, until [`Self::end_chunk_retry`].
+    pub fn start_chunk_retry(&self, thread_id: u32, path: &str) {
+        (self.0.lock().retried_chunks).insert((thread_id, path.into()), Instant::now());
     }
 
-    /// Hidden threads share the ID 0, so their retries only expire.
     pub fn end_chunk_retry(&self, thread_id: u32, path: Arc<str>) {
-        if thread_id != 0 {
-            self.0.lock().retried_chunks.remove(&(thread_id, path));
-        }
+        self.0.lock().retried_chunks.remove(&(thread_id, path));
     }
 
     pub fn remove_expired_retries(&self) {
@@ -139,28 +133,6 @@ impl SubstituteTable {
                 state.numbers.remove(&substitute.get_key());
                 state.inodes.remove(&number);
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_numbers_are_chunk_keys() {
-        for path in ["a@1/x/0", "a@1/x/10.2", "a@1/x/c.0.1", "a@1/x/c/0/1"] {
-            assert!(is_chunk_key(path), "{path}");
-        }
-        for path in [
-            "a@1",
-            "a@1/0/x",
-            "a@1/1.nc",
-            "a@1/x/.zarray",
-            "a@1/c",
-            "a@1/1.",
-        ] {
-            assert!(!is_chunk_key(path), "{path}");
         }
     }
 }

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from harness.file_tree import start_server, write_files
-from harness.local_cluster import Cluster
+from harness.local_cluster import Cluster, start_cluster
 from harness.script import IS_CONTROL
 
 VERSION = "ocean@v1"
@@ -112,6 +112,29 @@ def find_wrong_result(
         if (process.returncode, actual) != (0, expected):
             yield f"{program} exited with {process.returncode}, and gave {actual} in place of {expected}: {process.stderr[-200:]!r}"
         yield from mount.find_silences(outage, program, name, "bytes [", "node-1")
+
+
+def find_exposed_links(prefix: Sequence[object]) -> Iterator[str]:
+    """Runs commands that follow no link on uncached files, while the scheduler is down for 8 s. `prefix` starts the mount."""
+    expected_outputs = {
+        "readlink a": "",
+        "stat --cached=always -c '%F %s' b": "regular file 4\n",
+        "dd if=c iflag=nofollow status=none": "data",
+    }
+    with start_cluster() as cluster, start_observed_mount(cluster, prefix=prefix) as mount:
+        directory = mount.path / cluster.create_version(write_files(cluster, dict.fromkeys("abc", b"data")))
+        directory.stat()
+        if not IS_CONTROL:
+            cluster.send_signal("scheduler-0", signal.SIGKILL)
+        processes = [
+            subprocess.Popen(command, shell=True, cwd=directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            for command in expected_outputs
+        ]
+        time.sleep(8)
+        cluster.start_processes()
+        for process, (command, expected) in zip(processes, expected_outputs.items(), strict=True):
+            if (output := process.communicate(timeout=60)[0]) != expected:
+                yield f"{command}: {output!r}"
 
 
 def run_process(*arguments: object) -> Process:

@@ -4,7 +4,8 @@ Trigger: a store with flat or nested chunk keys is opened by its path in the mou
 removed, or the scheduler is down for 50 s.
 Expected: an error after the removal, also for the chunk that was read. The values after the outage.
 Failure: fill values. zarr-python 2 calls `os.path.isfile` for each chunk, and GDAL takes a failed `open` for an absent one.
-The reader makes the calls of zarr-python 2, or uses that library if ZARR_2_PATH is a directory with it. CONTROL=1 has no fault.
+The reader makes the imports and calls of zarr-python 2, or uses that library if ZARR_2_PATH is a directory with it.
+CONTROL=1 has no fault.
 """
 
 import contextlib
@@ -33,6 +34,9 @@ if library == "gdal":
 elif os.environ["PYTHONPATH"]:
     import zarr
     array = zarr.open_array(path, mode="r")
+else:
+    import numcodecs
+    open(f"{path}/.zarray").close()
 
 def read_row(index):
     if library == "gdal":
@@ -51,7 +55,7 @@ for index in map(int, sys.stdin):
     except OSError:
         print("error", flush=True)
 """
-STORES = {"flat.zarr": ".", "nested.zarr": "/"}
+STORES = {"flat.zarr": ".", "nested": "/"}
 
 
 def start_readers(stack, directory):
