@@ -48,7 +48,16 @@ version of `waiting_read_of_mount_fails_or_is_silent.py` ran into both.
 The kernel sends one lookup of a new name at a time, and further processes wait uninterruptibly (bug 181). Revalidations are not serialized. So after
 2 s the mount answers with an uncached symbolic link to the same name. The kernel follows it, revalidates the name, and every process then waits in a request
 of its own. `lstat` gets `ESTALE`, which makes the kernel start again. A directory as the substitute would always need that one `ESTALE`, and
-break `O_PATH`. A link breaks `O_NOFOLLOW` with `ELOOP`, so the mount leaves such a call in its lookup if it can see the call.
+break `O_PATH`. A link shows in `readlink`, in `statx` with `AT_STATX_DONT_SYNC` and in an open with `O_NOFOLLOW`, so the mount leaves such a call in its
+lookup if it can see the call. That needs the right to trace the thread. Without it these three calls still meet the link:
+
+| Option | Why not |
+|---|---|
+| `ESTALE` for `READLINK` | A path walk sends the same request, and the kernel repeats a call only once. With two slow components an `open` would fail, which GDAL takes for absence. The other two calls send no request |
+| No link for an unknown call | Every further process would wait uninterruptibly for the whole outage, which is bug 181 without its limit of 20 s |
+| The link only after 22 s | The further processes could not be killed until then, and their first report would come after 42 s |
+
+These were reasoned from the kernel's behavior, and not built.
 
 Five processes got `EIO` after 20 to 100 s before, and all within 23 s now.
 
@@ -58,7 +67,13 @@ These cannot wait.
 
 - **Zarr.** zarr-python 2 and GDAL report only a failed `read`. So a chunk's name in such a version is a file that cannot be read. The mount cannot know
   whether `0` is a chunk or a directory of nested keys. It answers with a directory, gives `ESTALE` if the call ends there, and answers the repeated lookup
-  with a file, as a tester's probe did. Other names keep `EIO`, so `os.path.exists` is true only for numbers. It works with zarr-python 2.18.7 and GDAL 3.6.2.
+  with a file, as a tester's probe did. It works with zarr-python 2.18.7 and GDAL 3.6.2.
+- **Wrong guess: a file that cannot be read harms nobody.** At first every program got it for every numeric name, and rsync replaced 89 of 100 good
+  local chunks with zeros. Neither the path nor the process alone is a sufficient test: rsync copies real chunks and their metadata, and a Python process with
+  numcodecs may call `numpy.fromfile` on `20240102`. So both must fit. The path is below a directory that ends in `.zarr` or whose Zarr metadata the mount has
+  opened, and the process maps numcodecs or libgdal. numcodecs earns only the `stat`, since zarr-python 2 reports a failed `open`. All else gets `EIO`.
+  The cost is that a hidden zarr-python 2 or GDAL reads fill values after a removal, as it did before the substitutes. A process with libgdal that opens a chunk
+  by other means still gets the error only from `read`.
 - **gfortran, CDO and GDAL's ENVI driver** ignore every error, so the mount ends them. Ending every reader would turn a Python `OSError` into a dead
   interpreter. The loaded libraries are no criterion either, since NumPy can load libgfortran. The mount looks for three imported functions in the executable.
   This is a list, and other programs that ignore errors are not on it.

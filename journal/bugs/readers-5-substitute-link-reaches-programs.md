@@ -1,0 +1,11 @@
+# Bug readers-5: without a leader, a regular file looked like a symbolic link
+
+**Found by.** A tester, which is a model, in the fix of bug 181. In an outage of 8 s, `readlink a` printed `a`, `stat --cached=always` showed a link, and
+an open with `O_NOFOLLOW` gave `ELOOP` if the mount could not trace it.
+
+**Cause.** A lookup that takes 2 s is answered with a link. The mount spared only `openat` with `O_NOFOLLOW`, and `openat2`.
+
+**Fix.** It also spares `readlink`, `open` and a cached `statx`. The bug stays open for a reader that the mount may not trace; the
+[options](../mount-waits.md#lookups) are worse.
+
+**Test.** `substitute_link_reaches_programs.py`, and as an expected failure `substitute_link_reaches_untraced_programs.py`.
