@@ -16,8 +16,9 @@
 ## GDAL
 
 The tester's mock showed that neither a status nor an abort makes GDAL fail before the first byte. One invented byte would, but the gateway never sends one.
-Waiting for every client would end the documented 503, so only GDAL waits. Release 3.6 sends no `User-Agent`, like the NetCDF library, so such a request waits only
-for a name like a chunk's. The tester's script ran until GDAL ended, which it now does only when the holder returns. Its replacement ends the outage, compares the
+Waiting for every client would end the documented 503, so only GDAL waits. Release 3.6 sends no `User-Agent`, like the NetCDF library, so such a request waits
+unless the name has an extension of NetCDF or HDF5. The first fix waited only for names like a chunk's, and a tester then got zeros for the lost rows of an ENVI
+file (`gdal_reads_lost_rows_through_gateway_as_zeros.py`). A wrong guess now costs a wait, and no value. The tester's script ran until GDAL ended, which it now does only when the holder returns. Its replacement ends the outage, compares the
 values, and requires the report within 30 s.
 
 ## Modification times

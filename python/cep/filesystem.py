@@ -12,6 +12,8 @@ import glob
 import hashlib
 import inspect
 import os
+import shutil
+import stat
 import tempfile
 import uuid
 from collections import defaultdict
@@ -420,7 +422,7 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
             else:
                 with await asyncio.to_thread(open, temporary, "wb") as file:
                     await self._get_file(url, file)
-            temporary.replace(output)
+            _rename_keeping_mode(temporary, output)
 
     def _open(
         self,
@@ -516,12 +518,21 @@ def _replace_file(path: Path, content: bytes) -> None:
     path = path.resolve()
     temporary = path.with_name(f".cep-{uuid.uuid4().hex}")
     try:
+        with suppress(FileNotFoundError):
+            temporary.touch(stat.S_IMODE(path.stat().st_mode) | stat.S_IWUSR)
         temporary.write_bytes(content)
-        temporary.replace(path)
+        _rename_keeping_mode(temporary, path)
     except BaseException:
         with suppress(OSError):
             temporary.unlink()
         raise
+
+
+def _rename_keeping_mode(source: Path, target: Path) -> None:
+    # The target may be absent, and some file systems have no modes.
+    with suppress(OSError):
+        shutil.copymode(target, source)
+    source.replace(target)
 
 
 def _supports_locks(directory: str) -> bool:

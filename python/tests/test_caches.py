@@ -63,3 +63,14 @@ def test_failed_copy_leaves_no_part_of_a_small_file(
         with pytest.raises(OSError, match="No space"):
             filesystem.get_file(url, str(tmp_path / name))
     assert [path.read_bytes() for path in tmp_path.iterdir()] == [b"earlier"]
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o777])
+def test_copy_of_a_small_file_keeps_the_mode_of_its_destination(
+    url: str, filesystem: cep.CepFileSystem, tmp_path: Path, mode: int
+) -> None:
+    path = tmp_path / "earlier"
+    path.write_bytes(b"earlier")
+    path.chmod(mode)
+    filesystem.get_file(url, str(path))
+    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (filesystem.cat_file(url), mode)

@@ -5,6 +5,9 @@ use hyper::header::{ACCEPT, RANGE, USER_AGENT};
 
 use crate::response::{Request, get_header};
 
+/// The extensions of the files that the NetCDF and HDF5 libraries read by URL.
+const NETCDF_EXTENSIONS: [&str; 7] = ["nc", "nc3", "nc4", "cdf", "netcdf", "h5", "hdf5"];
+
 /// Returns whether `request` has the headers of libcurl without options.
 fn is_from_plain_libcurl(request: &Request) -> bool {
     request.headers.contains_key(ACCEPT) && !request.headers.contains_key(USER_AGENT)
@@ -18,9 +21,11 @@ pub fn may_ignore_status(request: &Request) -> bool {
         && is_from_plain_libcurl(request)
 }
 
-/// Returns whether `request` may be from GDAL, which takes a file whose first byte it cannot get for absent.
-/// Before release 3.7 it has the headers of the NetCDF library, which reads no Zarr chunk by its URL.
+/// Returns whether `request` may be from GDAL, which takes an error for an absent file or for zeros.
+/// Before release 3.7 it has the headers of the NetCDF library, so only the file's name tells them apart.
 pub fn may_take_error_for_absence(request: &Request) -> bool {
+    let has_netcdf_extension = (request.uri.path().rsplit_once('.'))
+        .is_some_and(|(_, extension)| NETCDF_EXTENSIONS.contains(&&*extension.to_lowercase()));
     get_header(request, USER_AGENT).is_some_and(|agent| agent.starts_with("GDAL/"))
-        || (is_from_plain_libcurl(request) && cep_vfs::is_chunk_key(request.uri.path()))
+        || (is_from_plain_libcurl(request) && !has_netcdf_extension)
 }
