@@ -54,8 +54,10 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 ## Hosts
 
 - [The host agent](host-agent.md)
+- [A task takes over its agent's evidence](agent-handover.md)
 - [The CPU time of a host with 128 tasks](host-cpu.md)
 - [The mount and the gateway](mount-and-gateway.md)
+- [The mount waits for lost bytes](mount-waits.md)
 - [Agents whose caches evict](evicting-agents.md)
 
 ## Outputs
@@ -64,6 +66,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [Writing a large output](output-writes.md)
 - [The final check without a second hash](final-check.md)
 - [Updating an output to another version](updating-outputs.md)
+- [Durability, conversion and comparison in the worker's store](worker-state-safety.md)
 - [Write errors and locks on shared file systems](shared-filesystems.md)
 
 ## Failure detection
@@ -83,6 +86,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [Storage, timing and networking of a Raft replica](raft-replica.md)
 - [The scheduler recovery rule](scheduler-recovery.md)
 - [The cluster epoch](cluster-epoch.md)
+- [Calls that take effect once](repeated-calls.md)
 - [The model of moves missed broken rules](model-of-moves.md)
 - [Finding the leader, and leases](leader-discovery.md)
 - [The load of the leader's thread](leader-load.md)
@@ -93,27 +97,33 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 ## Versions and copies
 
 - [Publication and seal](publication.md)
+- [Publication compares the page cache with the disk](publication-reads-the-disk.md)
+- [When a replica starts to count](pending-replicas.md)
 - [Recent and inaccessible files](recent-fingerprints.md)
 - [Symbolic extents](symbolic-extents.md)
 - [Versions that share their parent's segments](shared-segments.md)
 - [`NAME@latest`](latest-version.md)
 - [Appending in place](appending-in-place.md)
+- [What a step of a running model publishes](what-a-step-publishes.md)
 - [Pinned copies, drain, replicate and scrub](pinned-copies.md)
 - [The status counts copies by group, from symbolic announcements](counting-copies.md)
 - [A result for each copy, and status 3 only for facts](scrub-results.md)
 - [Automatic repair](automatic-repair.md)
+- [A copy counts only on evidence, by one rule](evidence-of-copies.md)
 
 ## Python
 
 - [Reading and downloading datasets](dataset-reads.md)
 - [Rules in place of guesses in the dataset reader (bugs 94 to 98, 102 and W1)](dataset-rules.md)
 - [Opening thousands of files, lazily and in other processes](many-files.md)
+- [Identity and values in the Python client](python-identity-and-values.md)
 - [One type for each Python error, and no error that reads as absence](python-error-types.md)
 
 ## Operation
 
 - [Revocation of credentials](revocation.md)
 - [Access rules and the log of changes](access-rules.md)
+- [Rules by dataset name](rules-by-name.md)
 - [Naming the limiting resource](status-page.md)
 - [Default addresses](default-addresses.md)
 - [Readers choose among a node's addresses](node-addresses.md)
