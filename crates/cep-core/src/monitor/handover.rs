@@ -44,6 +44,24 @@ pub struct InheritedEvidence {
     pub(super) overdue_nodes: Vec<NodeId>,
 }
 
+impl InheritedEvidence {
+    /// Applies the evidence about some of `positions` to all of them, if each of their `holders` is overdue.
+    pub fn extend_unsupported(
+        &mut self,
+        positions: &RangeSet,
+        mut holders: impl Iterator<Item = NodeId>,
+    ) {
+        let is_affected = |(_, set): &(_, RangeSet)| set.intersects(positions);
+        if holders.all(|node| self.overdue_nodes.contains(&node))
+            && let Some(index) = self.unsupported.iter().rposition(is_affected)
+        {
+            let known = self.unsupported.iter();
+            let added = known.fold(positions.clone(), |rest, (_, set)| rest.subtract(set));
+            self.unsupported[index].1 = self.unsupported[index].1.union(&added);
+        }
+    }
+}
+
 impl Handover {
     /// Starts at `time` for a task that has already `waited` for its holders, none of which is suspect.
     pub fn new(time: Duration, waited: Duration) -> Self {

@@ -109,6 +109,12 @@ impl Coverage {
         self.intersect_unverified(&sets.flat_map(|(_, positions)| positions).collect())
     }
 
+    /// Iterates over the compared segments, each with all of its positions.
+    pub fn iter_compared_segments(&self) -> impl Iterator<Item = (SegmentId, RangeSet)> {
+        let segments = self.compared.keys();
+        segments.filter_map(|&id| Some((id, self.positions.get_segment(id)?.get_range().into())))
+    }
+
     /// Returns whether a cell of `positions` lacks only unverified positions.
     pub fn has_unverified_cell(&self, positions: &RangeSet) -> bool {
         let [unverified, missing] = [&self.unverified, &self.missing]

@@ -43,10 +43,16 @@ impl Worker {
     }
 
     /// Makes the delegated request watch its holders, unless it does. `evidence` is as in [`Worker::end_delegation`].
-    pub fn start_watching(&mut self, now: Duration, evidence: InheritedEvidence) {
+    pub fn start_watching(&mut self, now: Duration, mut evidence: InheritedEvidence) {
         if let Some(delegation) = &mut self.delegation
             && !std::mem::replace(&mut delegation.is_watching, true)
         {
+            // An agent knows only the missing positions, and not the compared ones that wait for them.
+            let lacking = (self.coverage.get_missing()).union(&self.coverage.get_blocked());
+            for (_, positions) in self.coverage.iter_compared_segments() {
+                let holders = self.watch.iter_holders(&positions);
+                evidence.extend_unsupported(&lacking.intersect(&positions), holders);
+            }
             self.watch.inherit_evidence(now, evidence);
             self.request_check(now);
         }

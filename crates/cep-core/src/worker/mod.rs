@@ -296,6 +296,7 @@ impl Worker {
         self.coverage.set_compared(segment, leaves);
         // The last check may have taken the earlier ones for blocked.
         self.report.is_exhaustive = false;
+        self.report.failed_comparisons.clear();
     }
 
     /// Resumed `leaves`, which have `selected_bytes`, are intact.

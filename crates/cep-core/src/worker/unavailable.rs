@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_layout::{Extent, FileId, LEAF_BYTES, NodeId, RangeSet};
+use cep_layout::{Extent, FileId, LEAF_BYTES, NodeId, RangeSet, SegmentId};
 
 use super::unavailable_report::{ReportState, UnavailabilityReport};
 use super::{Action, Worker};
@@ -60,6 +60,21 @@ impl Worker {
         (!self.report.groups.is_empty()).then(|| self.watch.get_verdict().report_age)
     }
 
+    /// Returns the compared segments whose missing leaves are all lost, although a holder serves some of
+    /// the leaves that wait for them. The driver must end those comparisons, so that these are pulled.
+    pub fn list_failed_comparisons(&self) -> Vec<SegmentId> {
+        self.report.failed_comparisons.clone()
+    }
+
+    fn find_failed_comparisons(&self, reported: &RangeSet) -> Vec<SegmentId> {
+        let served = (self.coverage.get_blocked()).subtract(&self.watch.get_verdict().unsupported);
+        let failed = self.coverage.iter_compared_segments().filter(|(_, all)| {
+            self.has_selected_leaf(&served.intersect(all))
+                && !self.has_selected_leaf(&self.coverage.intersect_missing(all).subtract(reported))
+        });
+        failed.map(|(segment, _)| segment).collect()
+    }
+
     pub(super) fn update_report(&mut self, now: Duration, missing: &RangeSet) {
         let verdict = self.watch.get_verdict();
         let mut groups = verdict.reported.clone();
@@ -80,6 +95,7 @@ impl Worker {
         } else {
             ReportState::Unconfirmed
         };
+        let lacking = missing.union(&self.coverage.get_blocked());
         let is_confirmed = state == ReportState::Confirmed;
         let was_confirmed = self.report.was_confirmed && groups == self.report.groups;
         let has_change = self.report.has_unannounced_change || groups != self.report.groups;
@@ -91,7 +107,11 @@ impl Worker {
         self.report = UnavailabilityReport {
             is_exhaustive: !groups.is_empty()
                 && !self.coverage.is_verifying()
-                && !self.has_selected_leaf(&missing.subtract(&reported)),
+                && !self.has_selected_leaf(&lacking.subtract(&reported)),
+            failed_comparisons: match is_confirmed {
+                true => self.find_failed_comparisons(&reported),
+                false => Vec::new(),
+            },
             groups,
             state,
             was_confirmed: was_confirmed || is_confirmed,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cep_layout::RangeSet;
+use cep_layout::{RangeSet, SegmentId};
 
 use crate::monitor::{SUSPICION_TIMEOUT, UnavailableReason};
 
@@ -29,8 +29,10 @@ pub(super) struct UnavailabilityReport {
     pub resumed_at: Option<Duration>,
     /// Whether `groups` has changed since it was announced.
     pub(super) has_unannounced_change: bool,
-    /// Whether it has every missing selected byte.
+    /// Whether it has every selected byte that is missing, or that waits for a missing one.
     pub is_exhaustive: bool,
+    /// The compared segments that cannot proceed, in ascending order.
+    pub(super) failed_comparisons: Vec<SegmentId>,
 }
 
 impl UnavailabilityReport {

@@ -543,6 +543,7 @@ impl Driver {
         let store = self.store.clone();
         self.disk_tasks.spawn_blocking(move || {
             let (deadline, mut resumed_bytes) = (Instant::now() + VERIFICATION_SLICE, 0);
+            store.abandon_comparisons(&receiver.inspect(Worker::list_failed_comparisons));
             while let Some(step) = store.verify_next()? {
                 receiver.update(|worker, _| {
                     worker.handle_verified(step.segment, &step.intact, step.requested_bytes);

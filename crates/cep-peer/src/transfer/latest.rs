@@ -57,13 +57,16 @@ impl Query {
         let name = &stored.layout.version().name;
         let alias = format!("{}@latest", name.get_dataset()).parse().ok();
         alias.into_iter().chain([name.clone()]).any(|version| {
-            let (paths, patterns) = (Vec::new(), Vec::new());
-            let query = Self {
-                version,
-                paths,
-                patterns,
-            };
-            stored.key == query.compute_alias_key(client, &[], name)
+            // The stored key is a hash, so each spelling of the root is tried.
+            let roots = [None, Some(""), Some("."), Some("./"), Some("/"), Some("/.")];
+            roots.into_iter().any(|root| {
+                let query = Self {
+                    version: version.clone(),
+                    paths: Vec::from_iter(root.map(str::to_owned)),
+                    patterns: Vec::new(),
+                };
+                stored.key == query.compute_alias_key(client, &[], name)
+            })
         })
     }
 

@@ -52,12 +52,13 @@ impl MountTable {
             };
             Some((decode_path(path).into(), mount))
         };
-        Self(
-            String::from_utf8_lossy(&content)
-                .lines()
-                .filter_map(parse_line)
-                .collect(),
-        )
+        // Bytes that are not UTF-8 get the kernel's octal escapes, which `decode_path` reverses.
+        let mut text = String::with_capacity(content.len());
+        for chunk in content.utf8_chunks() {
+            text.push_str(chunk.valid());
+            text.extend(chunk.invalid().iter().map(|byte| format!("\\{byte:03o}")));
+        }
+        Self(text.lines().filter_map(parse_line).collect())
     }
 
     /// Returns the mount point above the canonical `path`, unless its file system has a server.

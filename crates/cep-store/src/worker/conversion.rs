@@ -115,8 +115,13 @@ impl StatePaths {
         Ok(is_current.then_some(journal))
     }
 
-    /// Completes a conversion that has reached its commit point.
+    /// Completes a move of the payload, and a conversion, that have reached their commit points.
     pub(super) fn complete_conversion(&self) -> Result<(), StoreError> {
+        let root = append_suffix(&self.payload, SUFFIX);
+        match get_metadata(&self.payload)? {
+            Some(_) => remove_path(&root)?,
+            None => rename_if_present(&root, &self.payload)?,
+        }
         let [request, journal] = self.get_converted_paths();
         if get_metadata(&journal)?.is_none() {
             return Ok(());
@@ -128,9 +133,9 @@ impl StatePaths {
         Ok(())
     }
 
-    /// Makes the payload, which is a file, the file `name` of a tree.
+    /// Makes the payload, which is a file, the file `name` of a tree. The first rename is the commit point.
     fn move_payload_into_tree(&self, name: &str) -> Result<(), StoreError> {
-        let root = self.directory.join("copy");
+        let root = append_suffix(&self.payload, SUFFIX);
         remove_path(&root)?;
         let target = root.join(name);
         let parent = target.parent().unwrap_or(&root);

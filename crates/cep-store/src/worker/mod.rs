@@ -11,7 +11,7 @@
 //! | `payload` | The future output, a file or a directory |
 //! | `journal` | One record per block: its leaves, hashes and unrequested edge bytes |
 //! | `request.previous`, `journal.previous` | Those of an output that is being overwritten |
-//! | `request.converted`, `journal.converted` | Those of an unfinished [`conversion`] |
+//! | `request.converted`, `journal.converted`, `payload.converted` | Those of an unfinished [`conversion`] |
 //! | `update`, `exchange-INODE`, `exchanged` | Those of an unfinished [`update`] |
 //! | `digest-HASH` | Empty; names the version even if `request` is damaged |
 //! | `output-INODE-TIME-HASH` | Empty; names the request that has installed the output |

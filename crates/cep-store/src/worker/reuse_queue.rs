@@ -37,6 +37,8 @@ pub(super) enum Source {
     /// This segment of the earlier output has the same root.
     Segment(SegmentId),
     File(Box<Comparison>),
+    /// A probe of the comparison is lost, so the leaves are fetched.
+    Holders,
 }
 
 pub(super) struct Task {

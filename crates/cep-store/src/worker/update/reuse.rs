@@ -108,6 +108,19 @@ impl WorkerStore {
         (self.update.as_ref()).is_some_and(|update| !update.queue.lock().waiting.is_empty())
     }
 
+    /// Makes [`Self::verify_next`] report the rest of each of `segments` as damaged, if its comparison
+    /// waits for a probe. `segments` must be in ascending order.
+    pub fn abandon_comparisons(&self, segments: &[SegmentId]) {
+        let Some(update) = self.update.as_ref().filter(|_| !segments.is_empty()) else {
+            return;
+        };
+        for task in &mut update.queue.lock().waiting {
+            if segments.binary_search(&task.segment).is_ok() && self.is_waiting(task) {
+                task.source = Source::Holders;
+            }
+        }
+    }
+
     /// Runs one step, if one can run now.
     pub(in crate::worker) fn reuse_next(&self) -> Result<Option<Reverified>, StoreError> {
         let Some(update) = &self.update else {
@@ -125,6 +138,7 @@ impl WorkerStore {
         let segment = segment.expect("the layout has the segment of each task");
         let (intact, damaged) = match &mut task.source {
             Source::Link => (task.pending.clone(), RangeSet::new()),
+            Source::Holders => (RangeSet::new(), task.pending.clone()),
             Source::Segment(source) => self.copy_blocks(id, &task.pending, |leaves, payload| {
                 let request = create_request(*source, leaves);
                 match earlier.read_block(earlier.layout.version().id, &request, payload) {
