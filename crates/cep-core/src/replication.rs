@@ -274,8 +274,7 @@ impl BatchCopies {
             .map(|(_, files)| (Evidence::Leaving, files))
             .collect();
         let leaving_count = evidence.len();
-        // Until a running node has listed its files, any published file may be one of them.
-        let is_undecided = self.iter_unlisted(nodes).any(|(_, entry)| entry.is_alive());
+        let is_undecided = self.has_unknown_leaving_files(nodes);
         for (copy, _) in self.iter_eligible(nodes) {
             let mut keys = copy.intact_keys.subtract(&copy.uncounted_keys);
             if is_undecided {
@@ -309,6 +308,20 @@ impl BatchCopies {
             failed_targets: &self.failed_targets,
             nodes,
         }
+    }
+
+    /// Returns whether any published file may be that of a leaving holder, which has not listed its files.
+    ///
+    /// A dead or forgotten holder cannot list them. That matters only to the removal of another node's
+    /// copy: a replication removes nothing, and the drain of a dead node fails anyway.
+    fn has_unknown_leaving_files(&self, nodes: &NodeEntries) -> bool {
+        let holders = self.batch.holders.iter().copied();
+        holders
+            .filter(|&node| self.is_leaving(nodes, node) && !self.listed_files.contains_key(&node))
+            .any(|node| {
+                nodes.get(&node).is_some_and(NodeEntry::is_alive)
+                    || matches!(self.purpose, Purpose::Removal(removed) if removed != node)
+            })
     }
 
     fn is_leaving(&self, nodes: &NodeEntries, node: NodeId) -> bool {

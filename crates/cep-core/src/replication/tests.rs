@@ -170,3 +170,35 @@ fn copies_count_by_group_and_only_on_the_live_incarnation_of_a_node_that_is_not_
         assert_eq!(copies.find_underreplicated(&nodes, 1), (0..6).into());
     }
 }
+
+#[test]
+fn published_file_justifies_no_removal_while_a_leaving_holder_is_unlisted() {
+    let [leaving, witness, removed] = [0, 1, 2].map(NodeId);
+    let segments = RangeSet::from(0..1);
+    for is_forgotten in [false, true] {
+        for (purpose, is_published, is_counted) in [
+            (Purpose::Removal(removed), true, false),
+            (Purpose::Removal(removed), false, true),
+            (Purpose::Removal(leaving), true, true),
+            (Purpose::Replication, true, true),
+        ] {
+            let (BatchCopies { mut batch, .. }, mut nodes) = create_batch(&["a", "a", "b"]);
+            let entry = nodes.get_mut(&leaving).unwrap();
+            (entry.drain, entry.location) = (Some(1), None);
+            if is_forgotten {
+                nodes.remove(&leaving);
+            }
+            batch.holders = vec![leaving, witness];
+            let file = (FileIdentity::from_inode(7), get_group_keys(&segments));
+            let report = CopyReport {
+                published_keys: is_published.then_some(file).into_iter().collect(),
+                ..CopyReport::default()
+            };
+            let mut copies = BatchCopies::new(batch, purpose);
+            copies.add_report(witness, PeerId(1), &segments, &report);
+
+            let underreplicated = copies.find_underreplicated(&nodes, 1);
+            assert_eq!(underreplicated.is_empty(), is_counted, "{purpose:?}");
+        }
+    }
+}

@@ -99,7 +99,7 @@ impl TaskRunner {
         }
     }
 
-    /// The previous leader may have failed before it recorded a new replica.
+    /// The previous leader may have failed during a deletion or a record.
     pub(super) fn handle_attachment(&self) {
         self.records.request_deferred(None);
     }

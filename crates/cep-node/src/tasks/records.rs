@@ -16,7 +16,7 @@ pub(super) struct RecordQueue {
 #[derive(Default)]
 struct RecordState {
     requested: BTreeSet<VersionId>,
-    /// The versions with a new replica, which the leader records unless it fails.
+    /// The versions whose placement a failed deletion or a failed record may have left incomplete.
     deferred: BTreeSet<VersionId>,
     /// The versions whose last record has omitted unserved segments, with the published segments
     /// that it had. The value is `None` if the record is running, or was refused as unsealed.

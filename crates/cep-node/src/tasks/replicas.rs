@@ -51,12 +51,7 @@ impl TaskRunner {
         let publications = self.write(|writer| writer.list_pending_replicas()).await?;
         let mut result = Ok(publications.len());
         for publication in publications {
-            let layers = self.settle_replica(publication).await;
-            for (layer, _) in layers.iter().flatten() {
-                self.records.request_deferred(Some(layer.id));
-                self.holdings_changed.notify_one();
-            }
-            result = layers.and(result);
+            result = self.settle_replica(publication).await.and(result);
         }
         result
     }
@@ -69,7 +64,9 @@ impl TaskRunner {
             .write(move |writer| writer.settle_replica(publication))
             .await?;
         for (layer, _) in &layers {
-            self.records.defer_record(layer.id);
+            // The leader's record ends with the publisher's call, which may be interrupted.
+            self.records.request_record(layer.id);
+            self.holdings_changed.notify_one();
             self.changes.request_comparison(layer.id.into());
         }
         Ok(layers)
