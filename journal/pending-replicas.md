@@ -11,7 +11,7 @@ because its owner may delete the files.
 | Store the verified replica outside the layers, and let the marker decide | Chosen. The marker already decides for open versions |
 
 The node writes one index for all layers, so a crash leaves all or none. The publisher confirms, and then repeats its call, which binds the replica and
-logs it. If that call never arrives, the node does both by itself. So after the confirmation nothing can fail the command, not even a signal; it only warns.
+logs it. If that call never arrives, the node binds it by itself. It [always records it](bugs/111-unrecorded-replica.md) too, since the call may end before the log entry. So after the confirmation nothing can fail the command, not even a signal; it only warns.
 
 The cost is a second call, and one more index with its sync. The second call has a flag, because a plain repetition would open a new version if the name
 had been removed in between.
