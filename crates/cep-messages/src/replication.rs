@@ -283,12 +283,24 @@ pub struct CopyReport {
     pub unreachable_sources: Vec<NodeId>,
     /// The verified keys without a pinned copy, by the file that has them.
     pub published_keys: BTreeMap<FileIdentity, RangeSet>,
+    /// The segments of `published_keys` whose files are the node's own copies of `--appendable`.
+    pub preserved_segments: Box<RangeSet>,
     /// The pinned copies that the task has added, if repair may delete them.
     pub added_binding: Option<PinnedBinding>,
     pub deleted_bytes: u64,
 }
 
 impl CopyReport {
+    /// Adds to `uncounted_keys` the keys of `rewritable_segments` that the node serves only in place,
+    /// where an append may rewrite them.
+    pub fn exclude_rewritable_copies(&mut self, rewritable_segments: &RangeSet) {
+        let keys = get_group_keys(&rewritable_segments.subtract(&self.preserved_segments));
+        if !keys.is_empty() {
+            let published: RangeSet = self.published_keys.values().flatten().collect();
+            self.uncounted_keys = self.uncounted_keys.union(&published.intersect(&keys));
+        }
+    }
+
     /// Returns whether the node lacks keys that a source may have which it could not reach.
     pub fn has_failed_download(&self) -> bool {
         !self.missing_keys.is_empty() && !self.unreachable_sources.is_empty()

@@ -263,8 +263,8 @@ async fn compare_with_parent(
         Err(_) => RecordPage::new(resolution.version),
     };
     let layers = catalog::list_layers(client, Some(id)).await?;
-    let layers = Vec::from_iter(layers.into_iter().map(|layer| layer.id));
     let (skip_unchanged, remove_missing) = (source.skip_unchanged, source.remove_missing);
+    let is_part = source.part.is_some();
     let mut removed_paths = std::mem::take(&mut parent.removed_paths);
     let compare = move || {
         let records = SealedRecords {
@@ -276,7 +276,7 @@ async fn compare_with_parent(
             removed_paths = scan.list_missing_paths(&records, &prefix);
         }
         if skip_unchanged {
-            scan.skip_unchanged_files(&records, &removed_paths, &directory, &layers)?;
+            scan.skip_unchanged_files(&records, &removed_paths, &directory, &layers, is_part)?;
         }
         Ok((scan, removed_paths))
     };

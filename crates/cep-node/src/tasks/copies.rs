@@ -127,6 +127,9 @@ impl TaskRunner {
             store.save_health();
             let mut report = CopyReport {
                 published_keys: store.identify_published_files(id, &segments, &skipped)?,
+                preserved_segments: Box::new(
+                    store.list_preserved_segments(id).intersect(&segments),
+                ),
                 ..store.report_copies(id, &segments, &skipped)
             };
             if is_draining {

@@ -188,7 +188,12 @@ impl CatalogService {
             task,
         };
         let error = match self.run_task(node, task).await {
-            Ok(TaskOutput::Copies(report)) => {
+            Ok(TaskOutput::Copies(mut report)) => {
+                self.raft.read(|state| {
+                    if let Some(segments) = state.catalog.get_preserved_segments(version) {
+                        report.exclude_rewritable_copies(segments);
+                    }
+                });
                 self.wait_until_bound(node, &info)
                     .await
                     .map_err(CallError::Failed)?;

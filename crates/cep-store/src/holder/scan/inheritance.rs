@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::PathBuf;
 
-use cep_layout::{SegmentRecord, VersionId};
+use cep_layout::{Lineage, SegmentRecord, VersionInfo};
 use rayon::prelude::*;
 
 use super::Scan;
@@ -41,12 +41,16 @@ impl Scan {
 
     /// Drops the files that the version inherits unchanged from `parent`. The node of `directory`
     /// stores those in `layers`. Nothing at or below `removed_paths` is inherited.
+    ///
+    /// With `is_part`, it fails for an unchanged file that another publisher has replaced. Otherwise two
+    /// publishers would replace each other's content in turn, and no seal would compare them.
     pub fn skip_unchanged_files(
         &mut self,
         parent: &SealedRecords,
         removed_paths: &[String],
         directory: &NodeDirectory,
-        layers: &[VersionId],
+        layers: &[VersionInfo],
+        is_part: bool,
     ) -> Result<(), HolderError> {
         let copies = load_published_copies(directory, layers)?;
         let removed: HashSet<_> = (removed_paths.iter())
@@ -59,19 +63,34 @@ impl Scan {
             .chunk_by(|left, right| left.file == right.file)
             .map(|segments| (segments[0].file, segments))
             .collect();
+        let find_parent_file = |file: &ScannedFile| {
+            let mut paths = iter_ancestors(&file.name).chain([file.name.as_str()]);
+            let record = records.get(file.name.as_str());
+            let record = record.filter(|_| !paths.any(|path| removed.contains(path)))?;
+            let segments = segments.get(&record.id).copied().unwrap_or_default();
+            let copies = copies.get(&file.source.path).map_or(&[][..], Vec::as_slice);
+            Some((record.length, segments, copies))
+        };
         let is_inherited = |file: &ScannedFile| {
             record_progress();
-            let mut paths = iter_ancestors(&file.name).chain([file.name.as_str()]);
-            records.get(file.name.as_str()).is_some_and(|record| {
-                let segments = segments.get(&record.id).copied().unwrap_or_default();
-                let copies = copies.get(&file.source.path).map_or(&[][..], Vec::as_slice);
-                record.length == file.file_length
-                    && !paths.any(|path| removed.contains(path))
-                    && is_unchanged(file, segments, copies)
+            find_parent_file(file).is_some_and(|(length, segments, copies)| {
+                length == file.file_length && is_unchanged(file, segments, copies)
+            })
+        };
+        let is_conflict = |file: &&ScannedFile| {
+            find_parent_file(file).is_some_and(|(length, segments, copies)| {
+                is_superseded(file, length, segments, copies)
             })
         };
         let files = std::mem::take(&mut self.files).into_par_iter();
         self.files = run_on_all_cores(|| Ok(files.filter(|file| !is_inherited(file)).collect()))?;
+        if is_part && let Some(file) = self.files.iter().find(is_conflict) {
+            return Err(HolderError::Invalid(format!(
+                "{:?} is unchanged since an earlier version, but another publisher has replaced {:?} \
+                 with other content; update or delete that file, or touch it to publish it again",
+                file.source.path, file.name
+            )));
+        }
         Ok(())
     }
 }
@@ -82,17 +101,24 @@ fn iter_ancestors(name: &str) -> impl Iterator<Item = &str> {
 }
 
 /// Returns the whole segments that the node has bound in `layers`, by the paths of their files.
+/// Each has its ID in the chain, like the parent's records.
 fn load_published_copies(
     directory: &NodeDirectory,
-    layers: &[VersionId],
+    layers: &[VersionInfo],
 ) -> Result<HashMap<PathBuf, Vec<BoundSegment>>, HolderError> {
     let mut copies = HashMap::<_, Vec<_>>::new();
-    for &layer in layers {
-        let directory = directory.get_version_directory(layer);
+    for layer in layers {
+        let first_id = match &layer.lineage {
+            Lineage::Layer { segments, .. } => segments.start,
+            _ => 0,
+        };
+        let directory = directory.get_version_directory(layer.id);
         for (_, path) in list_numbered(&directory, SEGMENTS_EXTENSION)? {
             let binding = read_optional_index::<Binding>(&path)?;
+            let binding = binding.filter(|binding| binding.version == *layer);
             for mut bound in binding.into_iter().flat_map(|binding| binding.segments) {
                 if bound.is_verified && bound.fragment.is_none() && bound.source.offset == 0 {
+                    bound.id += first_id;
                     let path = std::mem::take(&mut bound.source.path);
                     copies.entry(path).or_default().push(bound);
                 }
@@ -100,6 +126,31 @@ fn load_published_copies(
         }
     }
     Ok(copies)
+}
+
+/// Returns whether `file` is unchanged since it became one of `copies`, and the parent has other content
+/// for it, with `length` and `segments`.
+fn is_superseded(
+    file: &ScannedFile,
+    length: u64,
+    segments: &[SegmentRecord],
+    copies: &[BoundSegment],
+) -> bool {
+    let copies = (copies.iter()).filter(|copy| copy.source.fingerprint == file.source.fingerprint);
+    let segments: HashMap<_, _> = (segments.iter())
+        .map(|segment| (segment.extent.bounds().start, segment))
+        .collect();
+    let mut has_difference = false;
+    for copy in copies {
+        let segment = segments.get(&copy.extent.bounds().start);
+        if segment.is_some_and(|segment| segment.id == copy.id) {
+            // The parent has the file from this path, so a coarse timestamp hides its change.
+            return false;
+        }
+        has_difference |= length != file.file_length
+            || segment.is_some_and(|it| it.extent == copy.extent && it.root != copy.root);
+    }
+    has_difference
 }
 
 /// Returns whether `file` is whole and has the content of `segments`, and each is among its `copies`.
@@ -116,11 +167,14 @@ fn is_unchanged(file: &ScannedFile, segments: &[SegmentRecord], copies: &[BoundS
         return false;
     };
     let copies = (copies.iter()).filter(|copy| copy.source.fingerprint == (&metadata).into());
-    let roots: HashSet<_> = copies.map(|copy| copy.root).collect();
+    // A copy of a superseded segment may have the same root, but is not served for the parent.
+    let served: HashSet<_> = copies.map(|copy| (copy.id, copy.root)).collect();
     let has_content = |SegmentRecord { extent, root, .. }: &SegmentRecord| {
         hash_groups(&opened, source, extent).is_ok_and(|row| fold_groups(extent, row) == *root)
     };
     metadata.len() == file.file_length
-        && segments.iter().all(|segment| roots.contains(&segment.root))
+        && segments
+            .iter()
+            .all(|segment| served.contains(&(segment.id, segment.root)))
         && (has_reliable_timestamps(&opened) || segments.iter().all(has_content))
 }
