@@ -9,11 +9,13 @@ import subprocess
 
 import numpy
 import zarr
+from harness import mount_outages
 from harness.file_tree import start_server, write_files
 from harness.local_cluster import start_cluster
 from harness.mount_outages import REPORT_LIMIT_S, stop_server
 from harness.script import IS_CONTROL, get_parameter, run_reproduction
 
+mount_outages.OUTAGE_S = 200
 EXPECTED_VALUES = numpy.arange(1, 33, dtype="f4").reshape(4, 8)
 USER_AGENT = get_parameter("USER_AGENT", "")
 LOST_CHUNK_NAME = "sst.zarr/3.0"
