@@ -43,3 +43,8 @@ rclone compares MD5 hashes, and only lengths if a server has none. cep stores no
 reply to the same `HEAD` with which it asks for the time, so the gateway would have to read every file whole for each sync, even one without `--checksum`. An ETag
 that only looks like an MD5 would fail rclone's check of every download. Neither was built. The manual says not to use that option, and
 `rclone_checksum_sync_skips_changed_file.py` is expected to fail.
+
+## Open: GDAL before 3.7 with a NetCDF file
+
+Its requests equal those of the NetCDF library, which must get an error. After that error, GDAL 3.6 hangs, also when the holder has returned (late-3, found by a
+tester). Probably its driver never resolves a fault of its `userfaultfd` mapping. `gdal_hangs_on_netcdf_after_outage.py` is expected to fail.

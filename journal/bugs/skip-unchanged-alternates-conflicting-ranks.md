@@ -9,6 +9,9 @@
 **Fix, in part.** With `--part`, `publish` exits with 2 for a file that is unchanged since the node bound it, if the parent has other content. It sees only the bindings
 of the layers that the parent uses, so it misses the conflict once no file of the earlier step is left.
 
+The first version of that check also refused a rank's own symbolic link that had moved to an earlier checkpoint (late-1, found by another tester), since bindings
+have paths and no names. A segment that was published from the same directory is now no conflict. Test: `skip_unchanged_refuses_moved_link.py`.
+
 | Other option | Why not |
 |---|---|
 | Inherit the other rank's content | The version would silently differ from this rank's directory |

@@ -77,9 +77,16 @@ impl Scan {
                 length == file.file_length && is_unchanged(file, segments, copies)
             })
         };
+        // A name can move to another file of the same publisher, as a symbolic link does.
+        let sources: HashSet<_> = self.files.iter().map(|file| &file.source.path).collect();
+        let own_ids: HashSet<_> = (copies.iter())
+            .filter(|(path, _)| path.starts_with(&self.canonical_path) || sources.contains(path))
+            .flat_map(|(_, copies)| copies.iter().map(|copy| copy.id))
+            .collect();
         let is_conflict = |file: &&ScannedFile| {
             find_parent_file(file).is_some_and(|(length, segments, copies)| {
-                is_superseded(file, length, segments, copies)
+                !segments.iter().any(|segment| own_ids.contains(&segment.id))
+                    && is_superseded(file, length, segments, copies)
             })
         };
         let files = std::mem::take(&mut self.files).into_par_iter();
@@ -136,21 +143,16 @@ fn is_superseded(
     segments: &[SegmentRecord],
     copies: &[BoundSegment],
 ) -> bool {
-    let copies = (copies.iter()).filter(|copy| copy.source.fingerprint == file.source.fingerprint);
+    let mut copies =
+        (copies.iter()).filter(|copy| copy.source.fingerprint == file.source.fingerprint);
     let segments: HashMap<_, _> = (segments.iter())
         .map(|segment| (segment.extent.bounds().start, segment))
         .collect();
-    let mut has_difference = false;
-    for copy in copies {
+    copies.any(|copy| {
         let segment = segments.get(&copy.extent.bounds().start);
-        if segment.is_some_and(|segment| segment.id == copy.id) {
-            // The parent has the file from this path, so a coarse timestamp hides its change.
-            return false;
-        }
-        has_difference |= length != file.file_length
-            || segment.is_some_and(|it| it.extent == copy.extent && it.root != copy.root);
-    }
-    has_difference
+        length != file.file_length
+            || segment.is_some_and(|it| it.extent == copy.extent && it.root != copy.root)
+    })
 }
 
 /// Returns whether `file` is whole and has the content of `segments`, and each is among its `copies`.
