@@ -13,4 +13,7 @@ The first guess was that the leader assigns the third replica late, so a pull th
 Two runs passed, and a later one had 31.3 s again. The request for a list opened a second connection, whose handshake counted as an answer and restarted the holder's 8 s.
 A handshake now answers no pull of another connection. With both changes, the latest of 64 reports came after 26.0 s.
 
+**Open.** In one full run of the fault scripts, none of the six tasks reported or received a byte within 70 s. That they all failed suggests a shared cause: the scheduler, the
+holders or the machine. The script kept no events, and now prints them. It did not recur in 98 further runs, up to 26 at a time, and the kernel's neighbor table had not overflowed.
+
 **Tests.** `reports/agent_doubles_detection_of_path_fault.py`, also with `CONTROL=1`, and `unanswered_pull_causes_one_test_of_each_other_replica`.

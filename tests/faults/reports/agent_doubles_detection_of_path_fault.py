@@ -49,6 +49,8 @@ def find_violations():
         delays_s.append(round(reported_at - reports.list_events(run, "acknowledged")[0]["seen_at"], 1))
     print(f"seconds until the reports: {delays_s}")
     if max(delays_s) > 30:
+        for run in runs:
+            print(reports.describe_run(run, run.started_at), run.events[-2:])
         yield f"{sum(delay_s > 30 for delay_s in delays_s)} of {len(runs)} tasks have reported after more than 30 s"
 
 
