@@ -13,6 +13,7 @@ mod schedule;
 mod seals;
 mod serve;
 mod sessions;
+mod site;
 mod versions;
 
 use clap::Subcommand;
@@ -40,6 +41,8 @@ pub enum Benchmark {
     Roofline(roofline::Arguments),
     /// Run the planner on testbed workloads in a model of link rates.
     Schedule(schedule::Arguments),
+    /// Run the main job in that model with agents, their caches, and machines that their cores limit.
+    Site(site::Arguments),
     /// Run the catalog and the planner at full size: 120 TB, 400 holders, 6,000 requests.
     Metadata(metadata::Arguments),
     /// Load the control plane with 128,000 tasks of 200 jobs, which move no payload.
@@ -63,6 +66,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
         Benchmark::Serve => serve::run_benchmark(),
         Benchmark::Roofline(arguments) => roofline::run_benchmark(&arguments),
         Benchmark::Schedule(arguments) => schedule::run_benchmark(&arguments),
+        Benchmark::Site(arguments) => site::run_benchmark(&arguments),
         Benchmark::Metadata(arguments) => metadata::run_benchmark(&arguments),
     }
 }

@@ -1,10 +1,10 @@
 //! `bench schedule`: the real leader and workers on a testbed workload, in the link model.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use cep_sim::links::{Dataset, Options, SchedulerOptions, Workload, simulate};
+use cep_sim::links::{Dataset, Options, SchedulerOptions, SchedulerUsage, Workload, simulate};
 
 use crate::usage::read_thread_cpu_time;
 
@@ -53,8 +53,25 @@ impl PlannerArguments {
         Ok(SchedulerOptions {
             settings: self.settings.join(",").parse()?,
             read_cpu_time: read_thread_cpu_time,
-            charges_cpu_time,
+            cpu_time_factor: f64::from(charges_cpu_time),
         })
+    }
+}
+
+pub fn read_workload(path: &Path) -> anyhow::Result<Workload> {
+    let context = || format!("cannot read workload {}", path.display());
+    let bytes = std::fs::read(path).with_context(context)?;
+    serde_json::from_slice(&bytes).with_context(context)
+}
+
+pub fn print_planner_calls(usage: &SchedulerUsage) {
+    for (name, times) in &usage.planner_calls {
+        println!(
+            "  {name:26} {:6.2} s in {:8} calls, the longest {:5.1} ms",
+            times.total_ms / 1e3,
+            times.count,
+            times.max_ms,
+        );
     }
 }
 
@@ -67,12 +84,10 @@ pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
         time_limit: arguments.time_limit.unwrap_or(Duration::MAX),
         timeline_interval: arguments.timeline_interval,
         scheduler: arguments.planner.build_options(arguments.charge_cpu_time)?,
+        machines: None,
     };
     for path in &arguments.workloads {
-        let context = || format!("cannot read workload {}", path.display());
-        let bytes = std::fs::read(path).with_context(context)?;
-        let workload: Workload = serde_json::from_slice(&bytes).with_context(context)?;
-        let workload = workload.merge_hosts()?;
+        let workload = read_workload(path)?.merge_hosts()?;
         let mut summary = simulate(&workload, &Dataset::seal(&workload, vec![0])?, &options)?;
         if !arguments.list_completions {
             summary.completion_s.clear();

@@ -48,6 +48,7 @@ impl Workload {
 fn merge_tasks(mut tasks: Vec<Node>) -> Result<Node, WorkloadError> {
     tasks.sort_by_key(|task| task.start);
     let mut receiver = tasks[0].clone();
+    receiver.tasks = Vec::from_iter(tasks.iter().map(|task| (task.start, task.extent.clone())));
     let (mut time, mut delay) = (receiver.start, MIN_REPLACEMENT_DELAY);
     let mut tasks = tasks.into_iter().peekable();
     while let Some(next) = tasks.peek() {

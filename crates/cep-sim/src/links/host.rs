@@ -15,6 +15,7 @@ use cep_messages::share::Share;
 use rustc_hash::FxHashMap;
 
 use super::ids::{PeerIndex, get_address};
+use super::machine::Group;
 use super::messages::{Connection, Request};
 use super::send_queue::{DeferredPull, SendQueue};
 use super::store::{Store, count_selected_bytes};
@@ -37,6 +38,9 @@ pub(super) struct Host<'a> {
     pub is_excluded: bool,
     /// The number of [`Node::unions`] that have had a receiver.
     pub(super) started_union_count: usize,
+    pub group: Group,
+    /// The payload that all its incarnations have sent.
+    pub total_sent_bytes: u64,
 }
 
 impl<'a> Host<'a> {
@@ -52,6 +56,8 @@ impl<'a> Host<'a> {
             completed_at: None,
             is_excluded: false,
             started_union_count: 0,
+            group: Group::default(),
+            total_sent_bytes: 0,
         }
     }
 

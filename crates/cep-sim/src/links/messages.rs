@@ -7,6 +7,7 @@ use cep_layout::Selection;
 use cep_messages::pull::{BlockOutcome, Pull};
 
 use super::ids::{HostIndex, PeerIndex};
+use super::machine::Job;
 use super::network::Route;
 use super::scheduler::{SessionInput, SessionOutput};
 
@@ -37,6 +38,11 @@ pub(super) enum Event {
     WorkerTimer(PeerIndex),
     DeferralTimer(PeerIndex),
     SendTimer(HostIndex),
+    AgentTick(PeerIndex),
+    /// The cores of the machine with this index have finished a job.
+    JobEnd(usize, Job),
+    /// The tasks report the bytes whose holders have all ended.
+    LossReport,
     /// The links' counters are read for the timeline.
     Sample,
 }

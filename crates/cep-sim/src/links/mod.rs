@@ -2,13 +2,15 @@
 //! virtual time and without payload.
 //!
 //! Pulls, responses, handshakes and session messages all wait in the queues of the links that they
-//! cross. Responses have the size of their real proofs. The model has no disk or worker CPU.
+//! cross. Responses have the size of their real proofs. The model has no disk, and only
+//! [`MachineOptions`] add the workers' CPU time.
 
 mod agents;
 mod dataset;
 mod events;
 mod host;
 mod ids;
+mod machine;
 mod messages;
 mod network;
 mod peers;
@@ -31,6 +33,8 @@ pub use dataset::Dataset;
 pub use events::EventQueue;
 use host::{Host, Peer};
 pub use ids::{HostIndex, find_host};
+use machine::{Job, Machine, MachineStatistics};
+pub use machine::{MachineOptions, MachineSample, MachineSummary};
 use messages::{Connection, Event, Message, Response};
 use network::{Network, Route};
 use rustc_hash::FxHashMap;
@@ -66,6 +70,7 @@ pub struct Options {
     /// The interval of [`Summary::timeline`]. The default is a tenth of the floor.
     pub timeline_interval: Option<Duration>,
     pub scheduler: SchedulerOptions,
+    pub machines: Option<MachineOptions>,
 }
 
 impl Default for Options {
@@ -78,6 +83,7 @@ impl Default for Options {
             time_limit: Duration::MAX,
             timeline_interval: None,
             scheduler: SchedulerOptions::default(),
+            machines: None,
         }
     }
 }
@@ -91,12 +97,18 @@ pub fn simulate(
     let hosts = workload
         .iter_nodes()
         .zip(dataset.list_registrations(workload)?);
+    let network = Network::new(workload, options.latency)?;
+    let machines = options.machines.iter().flat_map(|options| {
+        (network.iter_link_users()).map(move |hosts| Machine::new(hosts, options))
+    });
     let mut simulation = Simulation {
         workload,
         dataset,
         options,
         queue: EventQueue::default(),
-        network: Network::new(workload, options.latency)?,
+        machines: machines.collect(),
+        machine_statistics: MachineStatistics::default(),
+        network,
         hosts: hosts.map(|(node, role)| Host::new(node, role)).collect(),
         peers: Vec::new(),
         sockets: FxHashMap::default(),
@@ -107,9 +119,10 @@ pub fn simulate(
     };
     let last_fault_at = simulation.schedule_workload()?;
     let floor = Duration::from_secs_f64(workload.get_floor_s().max(1.0));
-    let time_limit = options
-        .time_limit
-        .min(last_fault_at + floor * TIME_LIMIT_OVER_FLOOR);
+    let time_limit = match options.machines {
+        Some(_) => options.time_limit,
+        None => (options.time_limit).min(last_fault_at + floor * TIME_LIMIT_OVER_FLOOR),
+    };
     while simulation.incomplete_count > 0 && simulation.queue.now() < time_limit {
         let event = simulation
             .queue
@@ -128,6 +141,9 @@ struct Simulation<'a> {
     network: Network,
     hosts: Vec<Host<'a>>,
     peers: Vec<Peer>,
+    /// One for each link of a host, if the run has machines.
+    machines: Vec<Machine>,
+    machine_statistics: MachineStatistics,
     /// The source's end of each connection, by ID.
     sockets: FxHashMap<u64, Socket<Box<(Route, Message)>>>,
     scheduler: Scheduler,
@@ -193,7 +209,11 @@ impl Simulation<'_> {
             Event::Transit(transit) => self.forward_message(transit),
             Event::Departure(message) => self.send_message(*message),
             Event::SchedulerTimer => self.handle_scheduler_timer(),
-            Event::SessionTick(peer) | Event::WorkerTimer(peer) if !self.peers[peer].is_alive => {}
+            Event::SessionTick(peer) | Event::WorkerTimer(peer) | Event::AgentTick(peer)
+                if !self.peers[peer].is_alive => {}
+            Event::AgentTick(peer) => self.handle_agent_tick(peer),
+            Event::JobEnd(machine, job) => self.handle_job_end(machine, job),
+            Event::LossReport => self.report_lost_segments(),
             Event::SessionTick(peer) => self.handle_session_tick(peer),
             Event::WorkerTimer(peer) => self.handle_worker_timer(peer),
             Event::DeferralTimer(relay) => {
@@ -267,6 +287,12 @@ impl Simulation<'_> {
             }
             Message::ToLeader(..) | Message::FromLeader(..) => {}
             Message::ToSource(connection, request) => self.handle_request(connection, request),
+            Message::FromSource(connection, response @ Response::Blocks { .. })
+                if self.options.machines.is_some() =>
+            {
+                let host = self.peers[connection.receiver].host;
+                self.push_job(host, Job::Receive(connection, Box::new(response)));
+            }
             Message::FromSource(connection, response) => self.handle_response(connection, response),
         }
     }

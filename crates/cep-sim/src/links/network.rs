@@ -141,6 +141,16 @@ impl Network {
         })
     }
 
+    pub fn get_link_index(&self, host: HostIndex) -> usize {
+        self.link_indexes[host]
+    }
+
+    /// Iterates over the hosts that share each link.
+    pub fn iter_link_users(&self) -> impl Iterator<Item = std::ops::Range<HostIndex>> {
+        let find_first = |link| self.link_indexes.partition_point(|&other| other < link);
+        (0..self.hosts.len()).map(move |link| find_first(link)..find_first(link + 1))
+    }
+
     pub fn get_uplink(&self, host: HostIndex) -> &Link {
         &self.hosts[self.link_indexes[host]].up
     }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::Selection;
 use cep_messages::dispatch::{StageCommand, WorkerReport};
-use cep_messages::session::{HolderReport, Notice, Registration, Report, StageRegistration};
+use cep_messages::session::{
+    AgentRegistration, HolderReport, Notice, Registration, Report, StageRegistration,
+};
 use cep_messages::share::Share;
 
 use super::host::{Peer, Receiver};
@@ -21,6 +23,8 @@ const HOLDER_TICK_INTERVAL: Duration = Duration::from_millis(250);
 const RECEIVER_TICK_INTERVAL: Duration = Duration::from_secs(2);
 /// The time for which a worker relays after its last byte, while it syncs and reports the outcome.
 const EXIT_DELAY: Duration = Duration::from_millis(30);
+/// The time from the end of a holder until the tasks have given up its only copies.
+const LOSS_REPORT_DELAY: Duration = Duration::from_secs(20);
 
 impl Simulation<'_> {
     /// Starts the process of `host`, with the data of its previous incarnation.
@@ -48,8 +52,23 @@ impl Simulation<'_> {
             }
             _ => None,
         };
+        let registration = match registration {
+            Registration::Worker(worker) if self.has_agent(host) => {
+                Registration::Agent(AgentRegistration {
+                    id: self.peers.len() as u64,
+                    version: worker.version,
+                    selection: worker.selection,
+                    address: worker.address,
+                    job: worker.job,
+                })
+            }
+            registration => registration,
+        };
         self.hosts[host].send_queue = SendQueue::default();
         self.hosts[host].process = Some(self.start_peer(host, registration, receiver));
+        if self.has_agent(host) {
+            self.start_agent_receiver(host);
+        }
     }
 
     /// Replaces the receiver of a shared host. The next one has its bytes, but not its assignments.
@@ -277,6 +296,9 @@ impl Simulation<'_> {
             FaultAction::Pause => (host.silent_until, host.paused_until) = (end, end),
             FaultAction::Kill => {
                 self.stop_host(index);
+                if fault.duration_s.is_none() && index < self.workload.holders.len() {
+                    (self.queue).schedule_after(LOSS_REPORT_DELAY, Event::LossReport);
+                }
                 self.queue.schedule_at(end, Event::HostStart(index));
             }
         }

@@ -49,8 +49,8 @@ pub struct SchedulerOptions {
     pub settings: PlannerSettings,
     /// Returns the CPU time of this thread.
     pub read_cpu_time: fn() -> Duration,
-    /// Whether that time delays the leader's commands, which makes a run nondeterministic.
-    pub charges_cpu_time: bool,
+    /// That time delays the leader's commands with this factor. Only 0 makes a run deterministic.
+    pub cpu_time_factor: f64,
 }
 
 impl Default for SchedulerOptions {
@@ -58,7 +58,7 @@ impl Default for SchedulerOptions {
         Self {
             settings: PlannerSettings::default(),
             read_cpu_time: Duration::default,
-            charges_cpu_time: false,
+            cpu_time_factor: 0.0,
         }
     }
 }
@@ -73,6 +73,12 @@ pub struct SchedulerUsage {
     /// The longest call of the leader.
     pub max_stall_ms: f64,
     pub planner_calls: BTreeMap<&'static str, CallTimes>,
+}
+
+impl SchedulerUsage {
+    pub(super) fn count_snapshots(&self) -> u64 {
+        (self.planner_calls.get(SNAPSHOT_CALL)).map_or(0, |calls| calls.count)
+    }
 }
 
 /// The CPU time of the calls of one method of the leader.
@@ -182,8 +188,7 @@ impl Scheduler {
     /// Returns the number of snapshots that all leaders have read, or `None` while one is unindexed.
     pub fn count_indexed_snapshots(&self) -> Option<u64> {
         let is_indexing = self.leader.as_ref().is_some_and(Leader::is_indexing);
-        let calls = self.usage.planner_calls.get(SNAPSHOT_CALL);
-        (!is_indexing).then(|| calls.map_or(0, |calls| calls.count))
+        (!is_indexing).then(|| self.usage.count_snapshots())
     }
 
     /// Returns when to call [`Self::run_step`], or `None` during an election.
@@ -342,10 +347,9 @@ impl Scheduler {
         let start = (self.options.read_cpu_time)();
         let result = call(&self.state, self.busy_until);
         let cpu_time = (self.options.read_cpu_time)().saturating_sub(start);
-        if self.options.charges_cpu_time {
-            self.busy_until += cpu_time;
-            self.busy_time += cpu_time;
-        }
+        let charged_time = cpu_time.mul_f64(self.options.cpu_time_factor);
+        self.busy_until += charged_time;
+        self.busy_time += charged_time;
         let milliseconds = cpu_time.as_secs_f64() * 1e3;
         let times = self.usage.planner_calls.entry(name).or_default();
         times.count += 1;

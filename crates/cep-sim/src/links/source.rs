@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use cep_core::worker::RelayState;
-use cep_layout::RangeSet;
+use cep_layout::{LEAF_BYTES, RangeSet};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
 
 use super::ids::PeerIndex;
+use super::machine::Job;
 use super::messages::{Connection, Event, HANDSHAKE_BYTES, Message, Request, Response};
 use super::send_queue::{DeferredPull, PendingPull};
 use super::store::count_payload_bytes;
@@ -73,7 +74,9 @@ impl Simulation<'_> {
         self.enqueue_pull(pending);
         let send_queue = &self.hosts[host].send_queue;
         let is_long_wait = relay.is_some() || send_queue.get_busy_duration(now) >= BUSY_THRESHOLD;
-        (!send_queue.pulls.is_empty() && is_long_wait).then_some(id)
+        // A range server does not notice that a response waits for the cores.
+        let is_noticed = (self.options.machines.as_ref()).is_none_or(|it| it.reports_busy_cores);
+        (!send_queue.pulls.is_empty() && is_long_wait && is_noticed).then_some(id)
     }
 
     fn get_relay_state(&self, pending: &PendingPull, blocks: &[BlockRequest]) -> RelayState {
@@ -127,11 +130,13 @@ impl Simulation<'_> {
                 &mut self.hosts[host].send_queue,
                 self.network.get_uplink(host),
             );
-            let Some((share, &key, _)) = send_queue.pulls.get_first() else {
+            if send_queue.pulls.is_empty() {
                 send_queue.busy_time += send_queue.get_busy_duration(now);
                 send_queue.busy_since = None;
                 return;
-            };
+            } else if self.options.machines.is_some() {
+                return self.push_job(host, Job::Send(host));
+            }
             let delay = link.get_delay(now);
             send_queue.device_delay = ((send_queue.device_delay.0 * 7 + delay) / 8, now);
             let limit = BACKLOG_DURATION.max(link.get_duration(MIN_BACKLOG_BYTES));
@@ -140,26 +145,46 @@ impl Simulation<'_> {
                 let (timer, time) = (&mut send_queue.timer, now + delay - limit * 3 / 4);
                 return self.queue.set_timer(timer, time, Event::SendTimer(host));
             }
-            let pending = send_queue.pulls.remove(share, &key).expect("it is first");
-            if self.peers[pending.connection.server].is_alive && self.is_open(pending.connection) {
-                self.send_blocks(host, pending);
-            }
+            self.answer_first_pull(host);
         }
     }
 
-    fn send_blocks(&mut self, host: HostIndex, pending: PendingPull) {
-        let receiver = self.peers[pending.connection.receiver].receiver.as_ref();
-        let layout = &receiver.expect("only a receiver pulls").layout;
+    /// Returns the size of the payload.
+    pub(super) fn answer_first_pull(&mut self, host: HostIndex) -> u64 {
+        let pulls = &mut self.hosts[host].send_queue.pulls;
+        let Some((share, &key, _)) = pulls.get_first() else {
+            return 0;
+        };
+        let pending = pulls.remove(share, &key).expect("it is first");
+        match self.peers[pending.connection.server].is_alive && self.is_open(pending.connection) {
+            true => self.send_blocks(host, pending),
+            false => 0,
+        }
+    }
+
+    fn send_blocks(&mut self, host: HostIndex, pending: PendingPull) -> u64 {
         let blocks = &pending.pull.blocks;
         let outcomes: Vec<_> = (blocks.iter())
-            .map(|block| self.read_block(host, &pending, block))
+            .map(
+                |block| match pending.relay.filter(|_| self.has_agent(host)) {
+                    Some(relay) => self.read_cached_block(relay, block),
+                    None => self.read_block(host, &pending, block),
+                },
+            )
             .collect();
+        let receiver = self.peers[pending.connection.receiver].receiver.as_ref();
+        let layout = &receiver.expect("only a receiver pulls").layout;
         let byte_counts = blocks.iter().zip(&outcomes).filter_map(|(block, outcome)| {
             let served = Some(outcome.get_served(block)).filter(|served| !served.is_empty())?;
+            // Proofs would take most of the time of a run at full size.
+            if self.options.machines.is_some() {
+                return Some(served.count() * LEAF_BYTES);
+            }
             let segment = layout.get_segment(block.segment)?;
             Some(count_payload_bytes(segment, block, served))
         });
         let payload_bytes = byte_counts.sum();
+        self.hosts[host].total_sent_bytes += payload_bytes;
         let send_queue = &mut self.hosts[host].send_queue;
         send_queue.sent_bytes += payload_bytes;
         send_queue
@@ -180,6 +205,7 @@ impl Simulation<'_> {
             source_wait: self.queue.now() - pending.arrived_at,
         };
         self.send_message(Message::FromSource(pending.connection, response));
+        payload_bytes
     }
 
     fn read_block(

@@ -44,6 +44,9 @@ impl Simulation<'_> {
     pub(super) fn record_sample(&mut self) {
         let sample = self.sum_by_group(|link| link.carried_bytes);
         self.statistics.samples.push(sample);
+        if self.options.machines.is_some() {
+            self.record_machine_sample();
+        }
         for host in self.workload.holders.len()..self.hosts.len() {
             let bottleneck = self
                 .scheduler
@@ -120,6 +123,7 @@ impl Simulation<'_> {
                 .collect(),
             timeline: self.build_timeline(),
             bottleneck_counts: self.statistics.bottleneck_counts.clone(),
+            machines: (self.options.machines.as_ref()).map(|_| self.summarize_machines()),
             completion_s: (workers.iter())
                 .filter_map(|w| Some((w.node.id.clone(), w.completed_at?.as_secs_f64())))
                 .collect(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::SchedulerUsage;
+use super::{MachineSummary, SchedulerUsage};
 
 /// The result of a run. Byte counts include proofs, handshakes and control messages.
 #[derive(Clone, Debug, Serialize)]
@@ -41,6 +41,8 @@ pub struct Summary {
     /// How often the leader gave each reason for a worker's rate, at the starts of those intervals.
     pub bottleneck_counts: BTreeMap<String, u64>,
     pub completion_s: BTreeMap<String, f64>,
+    #[serde(skip)]
+    pub machines: Option<MachineSummary>,
 }
 
 #[derive(Default)]

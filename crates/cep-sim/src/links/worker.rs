@@ -1,6 +1,7 @@
 //! The driver of the real [`Worker`](cep_core::worker::Worker), for a worker or a stage.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use cep_core::worker::{Action, Completion, Delivery};
 use cep_messages::session::Report;
@@ -9,6 +10,9 @@ use super::host::Receiver;
 use super::ids::{PeerIndex, get_address};
 use super::messages::{Connection, Event, HANDSHAKE_BYTES, Message, Request, Response};
 use super::{Simulation, find_host};
+
+/// The delay of the timers of an agent, whose cores are busy.
+const AGENT_TIMER_DELAY: Duration = Duration::from_millis(4);
 
 impl Simulation<'_> {
     pub(super) fn handle_worker_timer(&mut self, peer: PeerIndex) {
@@ -20,6 +24,7 @@ impl Simulation<'_> {
             receiver
                 .worker
                 .set_request_delay(send_queue.get_device_delay(now));
+            receiver.check_holders(now);
             self.run_worker(peer);
         }
     }
@@ -27,7 +32,10 @@ impl Simulation<'_> {
     /// Executes the actions that are due, and sets the timer.
     pub(super) fn run_worker(&mut self, peer: PeerIndex) {
         let now = self.queue.now();
-        self.peers[peer].get_receiver().check_holders(now);
+        let has_agent = self.has_agent(self.peers[peer].host);
+        if !has_agent {
+            self.peers[peer].get_receiver().check_holders(now);
+        }
         while let Some(action) = self.peers[peer].get_receiver().worker.poll_action(now) {
             let receiver = self.peers[peer].get_receiver();
             match action {
@@ -42,9 +50,9 @@ impl Simulation<'_> {
             }
         }
         let Receiver { worker, timer, .. } = self.peers[peer].get_receiver();
-        self.queue
-            .set_timer(timer, worker.poll_timeout(), Event::WorkerTimer(peer));
-        if worker.get_completion() == Some(Completion::Complete) {
+        let time = worker.poll_timeout() + AGENT_TIMER_DELAY * u32::from(has_agent);
+        self.queue.set_timer(timer, time, Event::WorkerTimer(peer));
+        if !has_agent && worker.get_completion() == Some(Completion::Complete) {
             self.handle_completion(peer);
         }
     }
@@ -106,8 +114,12 @@ impl Simulation<'_> {
             } => {
                 let blocks = pull.blocks.iter().zip(&outcomes);
                 let byte_counts = blocks.map(|(block, outcome)| {
-                    let (layout, leaves) = (&receiver.layout, outcome.get_served(block));
-                    receiver.store.add_leaves(layout, block.segment, leaves)
+                    let leaves = outcome.get_served(block);
+                    if self.has_agent(self.peers[peer].host) {
+                        return self.store_block(peer, block.segment, leaves);
+                    }
+                    let Receiver { store, layout, .. } = self.peers[peer].get_receiver();
+                    store.add_leaves(layout, block.segment, leaves)
                 });
                 let delivery = Delivery {
                     id: pull.id,
@@ -116,6 +128,7 @@ impl Simulation<'_> {
                     wire_bytes: payload_bytes,
                     source_wait,
                 };
+                let receiver = self.peers[peer].get_receiver();
                 receiver.worker.handle_delivery(now, &delivery);
                 if receiver.is_stream
                     && let Some(cursor) = receiver.worker.get_readable_offsets().next_back()

@@ -114,6 +114,9 @@ pub struct Node {
     /// The start and the selection of each successive receiver of a shared host. The last is `extent`.
     #[serde(skip)]
     pub unions: Vec<(Duration, Extent)>,
+    /// The start and the selection of each task of that receiver, in the order of their starts.
+    #[serde(skip)]
+    pub tasks: Vec<(Duration, Extent)>,
 }
 
 impl Node {

@@ -55,14 +55,7 @@ pub fn run_model(arguments: &Arguments, site: &Site) -> Result<()> {
         now.as_secs_f64(),
         usage.planner_cpu_s * 1e6 / (arguments.hosts * arguments.tasks_per_host) as f64,
     );
-    for (name, times) in &usage.planner_calls {
-        println!(
-            "  {name:26} {:6.2} s in {:8} calls, the longest {:5.1} ms",
-            times.total_ms / 1e3,
-            times.count,
-            times.max_ms,
-        );
-    }
+    crate::bench::schedule::print_planner_calls(usage);
     Ok(())
 }
 

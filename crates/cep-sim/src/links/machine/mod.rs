@@ -1,0 +1,77 @@
+//! Machines that their cores limit, and whose agents have tasks, windows and a cache that evicts.
+//!
+//! It applies if [`Options::machines`](super::Options::machines) is set. The receivers are the real ones. The
+//! cache and the tasks' backlogs follow the policies of `cep-agent`, which depend on real time and payload.
+
+mod agent;
+mod cache;
+mod cores;
+mod summary;
+mod task;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cache::Cache;
+use cep_layout::SegmentId;
+use cores::Cores;
+pub(super) use cores::Job;
+use rustc_hash::FxHashMap;
+pub(super) use summary::MachineStatistics;
+pub use summary::{MachineSample, MachineSummary};
+use task::Task;
+
+use super::HostIndex;
+
+/// Each rate is that of a machine whose cores do nothing else, in bytes per second.
+#[derive(Clone, Debug)]
+pub struct MachineOptions {
+    pub send_rate: u64,
+    pub holder_send_rate: u64,
+    pub receive_rate: u64,
+    /// The rate at which tasks take their bytes from the cache and write them.
+    pub write_rate: u64,
+    pub cache_bytes: u64,
+    /// The time between two new slabs of a cache that can reuse one and has a third of its size.
+    pub cache_growth_interval: Duration,
+    /// The shortest interval between two updates of a receiver's demand.
+    pub demand_interval: Duration,
+    /// Whether the time that responses wait for the cores counts as busy time of the uplink.
+    pub reports_busy_cores: bool,
+}
+
+/// A holder, or the hosts that share one agent.
+pub(super) struct Machine {
+    hosts: Range<HostIndex>,
+    cores: Cores,
+    cache: Cache,
+    tasks: Vec<Task>,
+    /// The indexes of the tasks that select each segment.
+    segment_tasks: FxHashMap<SegmentId, Vec<usize>>,
+    active_task_count: usize,
+}
+
+impl Machine {
+    pub fn new(hosts: Range<HostIndex>, options: &MachineOptions) -> Self {
+        Self {
+            hosts,
+            cores: Cores::default(),
+            cache: Cache::new(options),
+            tasks: Vec::new(),
+            segment_tasks: FxHashMap::default(),
+            active_task_count: 0,
+        }
+    }
+}
+
+/// The state of the tasks of one receiver.
+#[derive(Default)]
+pub(super) struct Group {
+    /// Their indexes in the machine.
+    tasks: Vec<usize>,
+    /// Whether the demand has changed since its last update.
+    is_stale: bool,
+    updated_at: Duration,
+    deferred: cep_layout::RangeSet,
+    has_send_job: bool,
+}
