@@ -206,7 +206,6 @@ impl RangeSet {
         first..first + self.0[first..].partition_point(|range| range.start < window.end)
     }
 
-    /// Encodes each range as its distance from the previous range and its length.
     /// Encodes each range as its distance from the previous one and its length.
     pub fn encode(&self) -> Vec<u8> {
         let mut output = Vec::with_capacity(4 * self.0.len());
@@ -223,7 +222,8 @@ impl RangeSet {
     pub fn decode(bytes: &[u8]) -> Result<Self, LayoutError> {
         let mut reader = Reader(bytes);
         let mut position = 0u64;
-        let mut set = Self::new();
+        // A range has two varints, and the last byte of each is below 0x80.
+        let mut set = Self::with_capacity(bytes.iter().filter(|&&byte| byte < 0x80).count() / 2);
         while !reader.is_empty() {
             let (gap, length) = (reader.read_varint()?, reader.read_varint()?);
             position = position

@@ -161,23 +161,10 @@ pub struct UnreachableNodes {
     pub earlier: Vec<NodeId>,
 }
 
-impl WorkerReport {
-    /// Returns the window if the receiver is an ordered stream.
-    pub fn get_window(&self) -> Option<&StreamWindow> {
-        match self {
-            Self::Snapshot(snapshot) => snapshot.window.as_ref(),
-            Self::Progress(progress) => progress.window.as_ref(),
-            Self::Unreachable(_) | Self::Download(_) | Self::LateAnswers(_) | Self::Answers(_) => {
-                None
-            }
-        }
-    }
-}
-
 /// A receiver's whole state, which replaces the leader's view.
 ///
-/// It is the first report after every acknowledgement. It is sent again when cells become missing
-/// again, and every few seconds while cells are missing and no assignment is active.
+/// It is the first report after every acknowledgement. It is sent again when held cells turn out to be
+/// corrupt, and every few seconds while cells are missing and no assignment is active.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
     /// The cells of which some selected byte is still needed, assigned or not.
@@ -191,13 +178,13 @@ pub struct Snapshot {
     pub last_assignment: Option<AssignmentId>,
     /// As in [`Progress`].
     pub held_bytes: u64,
-    /// Set if the request is an ordered stream.
+    /// Set for an ordered stream, and for the receiver of an agent.
     pub window: Option<StreamWindow>,
     /// Whether the worker executes a [`StageCommand`].
     pub can_stage: bool,
 }
 
-/// The part of an ordered stream that is in memory or may be. It replaces the previous one.
+/// The part of an ordered stream that is in memory or may be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamWindow {
     /// The missing cells that may be assigned. An assignment ends without completing a cell that
@@ -210,9 +197,35 @@ pub struct StreamWindow {
     pub byte_count: u64,
 }
 
-impl StreamWindow {
-    pub fn is_ordered(&self) -> bool {
-        self.byte_count < u64::MAX
+/// How a [`StreamWindow`] has changed since the previous report. It applies after the report's
+/// completed cells.
+///
+/// Each set names the state that its cells now have, so a repeated change has no further effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowChange {
+    /// The cells that are missing and may be assigned, even if they were reported as held.
+    pub opened_cells: RangeSet,
+    /// The cells that are missing and outside the window, even if they were reported as held.
+    pub deferred_cells: RangeSet,
+    /// The cells that the receiver no longer relays.
+    pub expired_cells: RangeSet,
+    /// Whether the window has no open cell.
+    pub is_full: bool,
+    /// See [`StreamWindow::byte_count`].
+    pub byte_count: u64,
+}
+
+impl WindowChange {
+    /// Adds an `earlier` change. `completed_cells` were completed between the two.
+    pub fn merge_earlier(&mut self, earlier: &Self, completed_cells: &RangeSet) {
+        let replaced = (self.opened_cells.union(&self.deferred_cells)).union(completed_cells);
+        for (cells, earlier_cells) in [
+            (&mut self.opened_cells, &earlier.opened_cells),
+            (&mut self.deferred_cells, &earlier.deferred_cells),
+            (&mut self.expired_cells, &earlier.expired_cells),
+        ] {
+            *cells = cells.union(&earlier_cells.subtract(&replaced));
+        }
     }
 }
 
@@ -228,8 +241,8 @@ pub struct Progress {
     /// The highest download rate that the receiver has recently sustained, or 0 if unknown.
     pub download_bytes_per_s: u64,
     pub upload: UploadLoad,
-    /// Set if the request is an ordered stream.
-    pub window: Option<StreamWindow>,
+    /// Set if the last snapshot had a window.
+    pub window: Option<WindowChange>,
 }
 
 /// How an assignment ended. Its cells that are not complete need a new assignment.

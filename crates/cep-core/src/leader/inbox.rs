@@ -272,6 +272,9 @@ impl<A> Mailbox<A> {
 /// Adds the changes of `later` to `merged`. Its counters are cumulative, and replace those there.
 fn merge_progress(merged: &mut Option<Progress>, mut later: Progress) {
     if let Some(earlier) = merged.take() {
+        if let (Some(change), Some(earlier_change)) = (&mut later.window, &earlier.window) {
+            change.merge_earlier(earlier_change, &later.completed_cells);
+        }
         later.completed_cells = later.completed_cells.union(&earlier.completed_cells);
         let mut results = earlier.ended_assignments;
         results.append(&mut later.ended_assignments);

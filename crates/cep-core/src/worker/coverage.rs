@@ -188,6 +188,16 @@ impl Coverage {
         intersect(&self.unverified, positions)
     }
 
+    /// Returns the cells with selected bytes that `positions` touch.
+    pub fn collect_selected_cells(&self, positions: &RangeSet) -> RangeSet {
+        (self.positions.collect_cells(positions)).intersect(&self.cells)
+    }
+
+    /// Returns those of `cells` that have selected bytes and a missing position.
+    pub fn filter_missing_cells(&self, cells: &RangeSet) -> RangeSet {
+        self.collect_selected_cells(&self.intersect_missing(&self.positions.expand_cells(cells)))
+    }
+
     /// Returns those of `cells` that have no missing or unverified position.
     pub fn filter_held_cells(&self, cells: &RangeSet) -> RangeSet {
         let positions = self.positions.expand_cells(cells);

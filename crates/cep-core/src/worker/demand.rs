@@ -53,15 +53,13 @@ impl Worker {
         state.has_changed |= !dormant.is_empty();
         state.dormant.extend(dormant);
         unneeded.iter().for_each(|range| coverage.resolve(range));
-        if !restored.is_empty() {
-            restored
-                .iter()
-                .for_each(|range| coverage.mark_missing(range));
-            self.reporter.request_snapshot();
-        }
+        restored
+            .iter()
+            .for_each(|range| coverage.mark_missing(range));
+        (self.window_tracker).record_restored(&coverage.positions.collect_cells(restored.iter()));
         (state.ordered_bytes, self.download_limit) = (demand.ordered_bytes, demand.download_limit);
         state.needed = demand.needed;
-        let has_moved = coverage.deferred != demand.deferred;
+        let has_moved = !restored.is_empty() || coverage.deferred != demand.deferred;
         (state.has_changed, coverage.deferred) = (state.has_changed | has_moved, demand.deferred);
         if has_moved && self.is_low_on_work() {
             self.reporter.request_urgent_report();
@@ -154,15 +152,10 @@ impl Worker {
     pub(super) fn take_demand_window(&mut self) -> Option<StreamWindow> {
         let (state, coverage) = (self.demand.as_mut()?, &self.coverage);
         state.has_changed = false;
-        let positions = &coverage.positions;
-        let open_cells = if coverage.deferred.is_empty() {
-            coverage.cells.bounds().unwrap_or_default().into()
-        } else {
-            positions.collect_cells(coverage.get_missing().subtract(&coverage.deferred))
-        };
+        let open = coverage.get_missing().subtract(&coverage.deferred);
         Some(StreamWindow {
-            open_cells,
-            expired_cells: positions.collect_cells(state.dormant.iter().cloned()),
+            open_cells: coverage.collect_selected_cells(&open),
+            expired_cells: (coverage.positions).collect_cells(state.dormant.iter().cloned()),
             byte_count: state.ordered_bytes.unwrap_or(u64::MAX),
         })
     }

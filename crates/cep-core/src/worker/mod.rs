@@ -31,6 +31,7 @@ mod throttling;
 mod unavailable;
 mod unavailable_report;
 mod window;
+mod window_tracker;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -58,6 +59,7 @@ pub use stall::{STALL_THRESHOLD, Stall, StallReason};
 pub use stream::MIN_WINDOW_BYTES;
 pub use unavailable::UnavailableExtent;
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
+pub use window_tracker::WindowTracker;
 
 use crate::monitor::AvailabilityWatch;
 pub use crate::monitor::UnavailableReason;
@@ -178,6 +180,7 @@ pub struct Worker {
     leader: LeaderView,
     report: UnavailabilityReport,
     reporter: ReportSchedule,
+    window_tracker: WindowTracker,
     download_reporter: DownloadReporter,
     upload_load: UploadLoad,
     /// Whether a leader has acknowledged the request, in this run or an earlier one.
@@ -240,6 +243,7 @@ impl Worker {
             leader: LeaderView::new(now),
             report: UnavailabilityReport::default(),
             reporter: ReportSchedule::new(now),
+            window_tracker: WindowTracker::default(),
             download_reporter: DownloadReporter::new(now),
             upload_load: UploadLoad::default(),
             is_acknowledged: false,

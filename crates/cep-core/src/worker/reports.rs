@@ -109,6 +109,9 @@ impl Worker {
         self.reporter.ended_assignments.clear();
         self.coverage.take_completed_cells();
         let window = self.take_window();
+        if let Some(window) = &window {
+            self.window_tracker.record_snapshot(window);
+        }
         let coverage = &self.coverage;
         let list_missing_cells = |positions| {
             coverage
@@ -123,7 +126,7 @@ impl Worker {
             })
         });
         Snapshot {
-            missing_cells: list_missing_cells(&coverage.get_missing()).intersect(&coverage.cells),
+            missing_cells: coverage.collect_selected_cells(&coverage.get_missing()),
             held_cells: coverage.filter_held_cells(&coverage.cells),
             assignments: assignments.collect(),
             last_assignment: self.last_assignment,
@@ -139,8 +142,13 @@ impl Worker {
     }
 
     fn take_progress(&mut self) -> Progress {
+        let completed_cells = self.coverage.take_completed_cells();
+        let window = self.take_window().map(|window| {
+            let select_missing = |cells: &_| self.coverage.filter_missing_cells(cells);
+            (self.window_tracker).take_change(window, &completed_cells, select_missing)
+        });
         Progress {
-            completed_cells: self.coverage.take_completed_cells(),
+            completed_cells,
             ended_assignments: std::mem::take(&mut self.reporter.ended_assignments),
             held_bytes: self.get_reported_bytes(),
             // The limit paces pulls, whose responses can still arrive in a burst.
@@ -149,7 +157,7 @@ impl Worker {
                 .get_bytes_per_s()
                 .min(self.download_limit.unwrap_or(u64::MAX)),
             upload: self.upload_load,
-            window: self.take_window(),
+            window,
         }
     }
 }

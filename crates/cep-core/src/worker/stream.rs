@@ -148,7 +148,7 @@ impl Worker {
             _ => select_before(&positions.select_from_packed_offset(offered_offset)),
         };
         Some(StreamWindow {
-            open_cells: positions.collect_cells(open.iter()),
+            open_cells: coverage.collect_selected_cells(&open),
             expired_cells: positions.collect_cells(expired.iter()),
             byte_count: stream.get_share(AHEAD_SHARE),
         })

@@ -8,15 +8,19 @@ mod entry_indexes;
 mod region;
 mod request;
 mod shape;
+#[cfg(test)]
+mod tests;
 mod unindexed;
 mod window;
 
 use std::hash::BuildHasher;
 use std::ops::Index;
 
-use cep_layout::{RangeSet, VersionId};
+use cep_layout::VersionId;
+use cep_messages::dispatch::Snapshot;
 use cep_messages::share::Share;
 pub use region::{EntryIndex, Member, Region};
+use request::Window;
 pub use request::{Entry, Request, Role};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use shape::Shape;
@@ -78,7 +82,9 @@ impl DemandIndex {
     }
 
     pub fn remove_request(&mut self, key: PeerKey) {
-        self.remove_entries(key);
+        for index in 0..self.requests[key].entries.len() as EntryIndex {
+            self.update_entry(key, index, |entry| entry.set_cells(RegionCells::default()));
+        }
         self.requests.remove(key);
     }
 
@@ -108,47 +114,38 @@ impl DemandIndex {
     }
 
     /// Replaces the cells of a request that has no assigned ones, and returns whether
-    /// [`Self::run_step`] must create its entries.
-    pub fn set_cells(
-        &mut self,
-        key: PeerKey,
-        layout: &Layout,
-        missing: &RangeSet,
-        held: &RangeSet,
-    ) -> bool {
-        let hash = FxBuildHasher.hash_one((missing, held));
-        if self.requests[key].snapshot_hash.replace(hash) == Some(hash) {
+    /// [`Self::run_step`] must create entries for them.
+    pub fn set_cells(&mut self, key: PeerKey, layout: &Layout, snapshot: &Snapshot) -> bool {
+        let (open_limit, request) = (self.get_open_entry_limit(), &mut self.requests[key]);
+        let window = snapshot.window.as_ref();
+        request.window = window.map(|window| Window {
+            byte_count: window.byte_count,
+            is_full: window.open_cells.is_empty(),
+        });
+        let window_cells = window.map(|window| (&window.open_cells, &window.expired_cells));
+        let hash =
+            FxBuildHasher.hash_one((&snapshot.missing_cells, &snapshot.held_cells, window_cells));
+        if request.snapshot_hash.replace(hash) == Some(hash) {
             return false;
         }
-        let [missing, held] = [missing, held].map(|cells| cells.clip(layout.get_cells()));
-        let cells = UnindexedCells {
-            missing,
-            held,
-            next_region: 0,
-        };
-        if self.update_entries(key, &cells) {
-            return false;
-        }
-        self.remove_entries(key);
-        let open_limit = self.get_open_entry_limit();
-        let (request, missing, held) = (&mut self.requests[key], &cells.missing, &cells.held);
+        let cells = UnindexedCells::new(layout, snapshot);
+        let missing = cells.get_missing();
         request.missing_cell_count = missing.count();
-        if !std::mem::replace(&mut request.has_snapshot, true) {
-            let sampled = if held.count() > missing.count() {
-                held
-            } else {
-                missing
-            };
-            request.shape = Shape::estimate(
-                layout,
-                &request.selection,
-                sampled,
-                held.count() + missing.count(),
-            );
-            if request.role == Role::Stage {
-                // A union stage has all that its waiters need, and a fallback supplies later ones.
-                request.shape.density = 1.0;
-            }
+        if std::mem::replace(&mut request.has_snapshot, true) {
+            self.update_entries(key, layout, cells);
+            return self.needs_step(key);
+        }
+        let held = &snapshot.held_cells.clip(layout.get_cells());
+        let sampled = if held.count() > missing.count() {
+            held
+        } else {
+            missing
+        };
+        let cell_count = held.count() + missing.count();
+        request.shape = Shape::estimate(layout, &request.selection, sampled, cell_count);
+        if request.role == Role::Stage {
+            // A union stage has all that its waiters need, and a fallback supplies later ones.
+            request.shape.density = 1.0;
         }
         let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
         request.entries.reserve(entry_count);
@@ -157,37 +154,49 @@ impl DemandIndex {
         true
     }
 
-    /// Gives a fully indexed request the `cells` of a snapshot, if it has an entry for each of their
-    /// regions. Returns whether it did. The snapshots of a large request differ in few entries.
-    fn update_entries(&mut self, key: PeerKey, cells: &UnindexedCells) -> bool {
-        let request = &mut self.requests[key];
-        if !request.has_snapshot || request.unindexed.is_some() {
-            return false;
+    /// Gives the entries of a request the `cells` of a later snapshot, which usually changes few of them.
+    /// Indexing continues at the first region that lacks an entry.
+    fn update_entries(&mut self, key: PeerKey, layout: &Layout, mut cells: UnindexedCells) {
+        let max_entry_count = MAX_ENTRY_FACTOR * self.get_open_entry_limit();
+        let request = &self.requests[key];
+        // The complete entries that were freed stay so.
+        let indexes_held = request.entries.len() < max_entry_count;
+        let mut next_region = request.unindexed.as_ref().map(|old| old.next_region);
+        let mut masks = vec![RegionCells::default(); request.entries.len()];
+        for (region, region_cells) in cells.iter_regions() {
+            match request.entry_indexes.get(region) {
+                _ if next_region.is_some_and(|next| region >= next) => break,
+                Some(index) => masks[index as usize] = region_cells,
+                None if indexes_held || region_cells.missing != 0 => next_region = Some(region),
+                None => {}
+            }
         }
-        let mut masks = vec![(0, 0); request.entries.len()];
-        for (region, missing, held) in cells.iter_regions() {
-            let Some(index) = request.entry_indexes.get(region) else {
-                return false;
-            };
-            masks[index as usize] = (missing, held & !missing);
-        }
-        request.missing_cell_count = cells.missing.count();
-        (request.complete_entries).retain(|&index| masks[index as usize].0 == 0);
-        for (index, (missing, held)) in (0..).zip(masks) {
+        let unindexed = next_region.map(|region| {
+            cells.next_region = region;
+            cells
+        });
+        for (index, mut cells) in (0..).zip(masks) {
             let request = &mut self.requests[key];
             let entry = &request.entries[index as usize];
-            if (entry.missing, entry.held) != (missing, held) {
-                if entry.missing != 0 && missing == 0 {
+            if let Some(later) = unindexed
+                .as_ref()
+                .and_then(|it| it.find_cells(entry.region))
+                && request.entry_indexes.get(entry.region) == Some(index)
+            {
+                cells = later;
+            }
+            if entry.get_cells() != cells {
+                if entry.missing != 0 && cells.missing == 0 {
                     request.complete_entries.push_back(index);
                 }
                 entry.copied.set(0);
                 request.stored_revision.set(None);
-                self.update_entry(key, index, |entry| {
-                    (entry.missing, entry.held) = (missing, held)
-                });
+                request.add_dense_cells(layout, index, cells.missing | cells.held);
+                self.update_entry(key, index, |entry| entry.set_cells(cells));
             }
         }
-        true
+        self.requests[key].retain_complete_entries();
+        self.requests[key].unindexed = unindexed;
     }
 
     /// Creates the next entries of a request.
@@ -201,12 +210,12 @@ impl DemandIndex {
             _ => max_count,
         };
         let mut regions = unindexed.iter_regions();
-        for (count, cells) in (1..=max_count).zip(&mut regions) {
-            if self.requests[key].find_entry(cells.0).is_none() {
+        for (count, (region, cells)) in (1..=max_count).zip(&mut regions) {
+            if self.requests[key].find_entry(region).is_none() {
                 if self.requests[key].entries.len() >= MAX_ENTRY_FACTOR * open_limit {
-                    self.free_oldest_entry(key, cells.0);
+                    self.free_oldest_entry(key, region);
                 }
-                self.insert_entry(key, layout, cells);
+                self.insert_entry(key, layout, region, cells);
             }
             if count >= min_count && self.requests[key].open_entries.len() >= open_limit {
                 break;
@@ -263,14 +272,8 @@ impl DemandIndex {
         if let Some(index) = request.entry_indexes.get(region) {
             return index;
         }
-        let unindexed = request
-            .unindexed
-            .as_ref()
-            .filter(|unindexed| region >= unindexed.next_region);
-        let [missing, held] = unindexed.map_or([0; 2], |unindexed| {
-            [&unindexed.missing, &unindexed.held].map(|set| cells::get_mask(set, region))
-        });
-        self.insert_entry(key, layout, (region, missing, held))
+        let cells = request.find_unindexed_cells(region).unwrap_or_default();
+        self.insert_entry(key, layout, region, cells)
     }
 
     fn get_open_entry_limit(&self) -> usize {
@@ -289,6 +292,8 @@ impl DemandIndex {
             request.entry_indexes.remove(region);
             request.free_entries.push(index);
             self.update_entry(key, index, |entry| entry.held = 0);
+        } else {
+            request.complete_entries.push_back(index);
         }
     }
 
@@ -296,13 +301,11 @@ impl DemandIndex {
         &mut self,
         key: PeerKey,
         layout: &Layout,
-        (region, missing, held): RegionCells,
+        region: RegionId,
+        cells: RegionCells,
     ) -> EntryIndex {
         let request = &mut self.requests[key];
-        let dense = match request.shape.is_dense() {
-            true => CellMask::MAX,
-            false => layout.select_dense_cells(&request.selection, region, missing | held),
-        };
+        let dense = CellMask::MAX * CellMask::from(request.shape.is_dense());
         let index = request
             .free_entries
             .pop()
@@ -311,26 +314,14 @@ impl DemandIndex {
             Some(entry) => *entry = Entry::new(region, dense),
             None => request.entries.push(Entry::new(region, dense)),
         }
+        request.add_dense_cells(layout, index, cells.missing | cells.held);
         request.entry_indexes.insert(region, index);
         request.stored_revision.set(None);
-        if missing == 0 {
+        if cells.missing == 0 {
             request.complete_entries.push_back(index);
         }
-        self.update_entry(key, index, |entry| {
-            (entry.missing, entry.held) = (missing, held & !missing)
-        });
+        self.update_entry(key, index, |entry| entry.set_cells(cells));
         index
-    }
-
-    fn remove_entries(&mut self, key: PeerKey) {
-        for index in 0..self.requests[key].entries.len() as EntryIndex {
-            self.update_entry(key, index, |entry| (entry.missing, entry.held) = (0, 0));
-        }
-        let request = &mut self.requests[key];
-        request.entries.clear();
-        request.entry_indexes = Default::default();
-        request.complete_entries.clear();
-        request.free_entries.clear();
     }
 
     /// Applies `update` to an entry, and keeps its region's counters and lists consistent.
@@ -344,13 +335,18 @@ impl DemandIndex {
         };
         let entry = &mut request.entries[index as usize];
         let (old_needed, old_offered) = (entry.get_needed(), entry.get_offered() & relay_mask);
+        let old_held = entry.held;
         update(entry);
-        if let Some(window) = &request.window {
-            entry.apply_window(window);
-        }
         entry.assigned &= entry.missing;
+        entry.deferred &= entry.missing;
         let (needed, offered) = (entry.get_needed(), entry.get_offered() & relay_mask);
         let (held, dense) = (entry.held, entry.dense);
+        // Each list of the region costs a cache miss, so only one that changes is visited.
+        let changes_waiter = needed != old_needed;
+        let changes_relay = offered != old_offered || offered != 0 && held != old_held;
+        if !changes_waiter && !changes_relay {
+            return;
+        }
         if (old_needed == 0) != (needed == 0) {
             request.open_regions.set(entry.region, needed != 0);
         }
@@ -363,35 +359,31 @@ impl DemandIndex {
             .get_mut(&request.version)
             .expect("every request has a version");
         let region = regions[entry.region as usize].get_or_insert_default();
-        let create_member = |cells| Member {
+        let create_member = |cells, held| Member {
             key,
             entry: index,
             dense,
             cells,
             held,
         };
-        let moved_waiter = region.waiters.update(
-            &mut entry.waiter_index,
-            old_needed,
-            create_member(needed),
-            is_stage,
-        );
-        let moved_relay = region.relays.update(
-            &mut entry.relay_index,
-            old_offered,
-            create_member(offered),
-            is_stage,
-        );
+        let moved_waiter = changes_waiter.then(|| {
+            let member = create_member(needed, 0);
+            (region.waiters).update(&mut entry.waiter_index, old_needed, member, is_stage)
+        });
+        let moved_relay = changes_relay.then(|| {
+            let member = create_member(offered, held);
+            (region.relays).update(&mut entry.relay_index, old_offered, member, is_stage)
+        });
         let open = (needed != 0).then_some(index);
         if let Some((moved, index)) =
             region::update_list(&mut request.open_entries, &mut entry.open_index, open)
         {
             request.entries[moved as usize].open_index = index;
         }
-        if let Some((moved, index)) = moved_waiter {
+        if let Some((moved, index)) = moved_waiter.flatten() {
             self.requests[moved.key].entries[moved.entry as usize].waiter_index = index;
         }
-        if let Some((moved, index)) = moved_relay {
+        if let Some((moved, index)) = moved_relay.flatten() {
             self.requests[moved.key].entries[moved.entry as usize].relay_index = index;
         }
     }

@@ -20,6 +20,7 @@ pub struct Member {
     pub dense: CellMask,
     /// The needed cells of a waiter, or the offered cells of a relay.
     pub cells: CellMask,
+    /// The held cells of a relay.
     pub held: CellMask,
 }
 
@@ -43,7 +44,6 @@ impl Members {
         member: Member,
         is_stage: bool,
     ) -> Option<(Member, u32)> {
-        // Most updates change only one of a region's lists, and must not load the other's counters.
         if old != member.cells {
             self.counts.replace(old, member.cells);
             (self.dense_counts).replace(old & member.dense, member.cells & member.dense);

@@ -5,14 +5,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cep_layout::{Selection, VersionId};
-use cep_messages::dispatch::StreamWindow;
 use cep_messages::share::Share;
 
 use super::entry_indexes::EntryIndexes;
 use super::region::{EntryIndex, UNLISTED};
 use super::shape::Shape;
-use super::unindexed::UnindexedCells;
+use super::unindexed::{RegionCells, UnindexedCells};
 use crate::cells::{CellMask, RegionId};
+use crate::layout::Layout;
 use crate::region_set::RegionSet;
 
 /// The state of one request in one region.
@@ -25,7 +25,7 @@ pub struct Entry {
     pub held: CellMask,
     /// The cells of which it selects all bytes. The few others of a dense request count too.
     pub dense: CellMask,
-    /// The cells outside the window of a stream.
+    /// The missing cells outside the window.
     pub(super) deferred: CellMask,
     /// The cells in which a search has found relays for all bytes. Holders do not examine them again.
     pub copied: Cell<CellMask>,
@@ -49,6 +49,18 @@ impl Entry {
             waiter_index: UNLISTED,
             relay_index: UNLISTED,
         }
+    }
+
+    pub(super) fn get_cells(&self) -> RegionCells {
+        RegionCells {
+            missing: self.missing,
+            held: self.held,
+            deferred: self.deferred,
+        }
+    }
+
+    pub(super) fn set_cells(&mut self, cells: RegionCells) {
+        (self.missing, self.held, self.deferred) = (cells.missing, cells.held, cells.deferred);
     }
 
     /// Returns the missing cells that can use an assignment and have none.
@@ -82,6 +94,20 @@ pub enum Role {
     Stage,
 }
 
+/// The properties of a window apart from its cells, which are in the entries.
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    /// As in [`WindowChange`](cep_messages::dispatch::WindowChange).
+    pub byte_count: u64,
+    pub is_full: bool,
+}
+
+impl Window {
+    pub fn is_ordered(&self) -> bool {
+        self.byte_count < u64::MAX
+    }
+}
+
 #[derive(Debug)]
 pub struct Request {
     pub version: VersionId,
@@ -95,8 +121,8 @@ pub struct Request {
     pub shape: Shape,
     /// Whether its process hosts union stages.
     pub can_stage: bool,
-    /// Set for an ordered stream.
-    pub window: Option<Box<StreamWindow>>,
+    /// Set for an ordered stream, and for the receiver of an agent.
+    pub window: Option<Window>,
     pub missing_cell_count: u64,
     /// The revision of the storage at which every missing cell of `entries` had a holder.
     pub stored_revision: Cell<Option<u64>>,
@@ -111,7 +137,7 @@ pub struct Request {
     pub(super) complete_entries: VecDeque<EntryIndex>,
     pub(super) free_entries: Vec<EntryIndex>,
     pub(super) unindexed: Option<UnindexedCells>,
-    /// The hash of the cells of the last snapshot, while no cell has been completed since.
+    /// The hash of the cells of the last snapshot, while no cell has changed since.
     pub(super) snapshot_hash: Option<u64>,
 }
 
@@ -152,6 +178,23 @@ impl Request {
 
     pub fn has_unindexed_cells(&self) -> bool {
         self.unindexed.is_some()
+    }
+
+    /// Returns the cells of a `region` without an entry, unless indexing has passed it.
+    pub(super) fn find_unindexed_cells(&self, region: RegionId) -> Option<RegionCells> {
+        self.unindexed.as_ref()?.find_cells(region)
+    }
+
+    /// Finds the dense ones of those `cells` that the entry `index` neither misses nor holds yet.
+    pub(super) fn add_dense_cells(&mut self, layout: &Layout, index: EntryIndex, cells: CellMask) {
+        let entry = &mut self.entries[index as usize];
+        let added = cells & !(entry.missing | entry.held | entry.dense);
+        entry.dense |= layout.select_dense_cells(&self.selection, entry.region, added);
+    }
+
+    /// Removes the entries that miss cells again from `complete_entries`.
+    pub(super) fn retain_complete_entries(&mut self) {
+        (self.complete_entries).retain(|&index| self.entries[index as usize].missing == 0);
     }
 
     /// Returns the estimated wire bytes of the missing cells.

@@ -1,51 +1,88 @@
-//! The windows of ordered streams.
+//! The windows of ordered streams and of agents.
 //!
 //! All missing cells of a stream are indexed, so that it learns of a loss far ahead. Only those in
-//! its window are demand, and it relays only those that it has not expired.
+//! its window are demand, and it relays only those that it has not expired. The entries have those
+//! cells as masks, so a report costs time only for the regions that it changes.
 
-use cep_layout::RangeSet;
-use cep_messages::dispatch::StreamWindow;
+use cep_messages::dispatch::WindowChange;
 
-use super::{DemandIndex, Entry, Request};
-use crate::cells;
+use super::{DemandIndex, Request};
+use crate::cells::{CellMask, RegionId};
 use crate::layout::Layout;
 use crate::peers::PeerKey;
-
-impl Entry {
-    pub(super) fn apply_window(&mut self, window: &StreamWindow) {
-        self.deferred = !cells::get_mask(&window.open_cells, self.region);
-        self.held &= !cells::get_mask(&window.expired_cells, self.region);
-    }
-}
 
 impl Request {
     /// Returns whether this is a stream whose window is full.
     pub fn is_waiting_for_consumer(&self) -> bool {
-        let window = self.window.as_ref();
-        window.is_some_and(|window| window.open_cells.is_empty())
+        self.window.is_some_and(|window| window.is_full)
     }
 }
 
 impl DemandIndex {
-    /// Replaces the window of a stream.
-    pub fn set_window(&mut self, key: PeerKey, layout: &Layout, window: &StreamWindow) {
-        if self.requests[key].window.as_deref() == Some(window) {
+    /// Applies `change`, unless the request's last snapshot had no window.
+    pub fn change_window(&mut self, key: PeerKey, layout: &Layout, change: &WindowChange) {
+        let request = &mut self.requests[key];
+        let Some(window) = &mut request.window else {
             return;
-        }
-        let old = self.requests[key].window.replace(Box::new(window.clone()));
-        let old = old.unwrap_or_default();
-        let changed: RangeSet = [
-            window.open_cells.subtract(&old.open_cells),
-            old.open_cells.subtract(&window.open_cells),
-            window.expired_cells.subtract(&old.expired_cells),
-        ]
-        .into_iter()
-        .flatten()
-        .collect();
-        for (region, _) in layout.iter_masks(&changed) {
-            if let Some((index, _)) = self.requests[key].find_entry(region) {
-                self.update_entry(key, index, |_| {});
+        };
+        (window.byte_count, window.is_full) = (change.byte_count, change.is_full);
+        request.snapshot_hash = None;
+        let mut has_reopened_entry = false;
+        for (cells, is_deferred) in [
+            (&change.opened_cells, false),
+            (&change.deferred_cells, true),
+        ] {
+            for cells in layout.iter_masks(cells) {
+                has_reopened_entry |= self.mark_missing(key, layout, cells, is_deferred);
             }
         }
+        for (region, cells) in layout.iter_masks(&change.expired_cells) {
+            if let Some((index, _)) = self.requests[key].find_entry(region) {
+                self.update_entry(key, index, |entry| entry.held &= !cells);
+            }
+        }
+        let request = &mut self.requests[key];
+        if has_reopened_entry {
+            request.retain_complete_entries();
+        }
+        if let Some(unindexed) = &mut request.unindexed {
+            unindexed.apply_change(layout, change);
+        }
+    }
+
+    /// Makes `cells` missing, or only counts them if they are unindexed. Returns whether their entry
+    /// was complete.
+    fn mark_missing(
+        &mut self,
+        key: PeerKey,
+        layout: &Layout,
+        (region, cells): (RegionId, CellMask),
+        is_deferred: bool,
+    ) -> bool {
+        let request = &mut self.requests[key];
+        if request.find_entry(region).is_none()
+            && let Some(old) = request.find_unindexed_cells(region)
+        {
+            request.missing_cell_count += u64::from((cells & !old.missing).count_ones());
+            return false;
+        }
+        let index = self.get_or_insert_entry(key, layout, region);
+        let request = &mut self.requests[key];
+        let old_missing = request.get_entry(index).missing;
+        if cells & !old_missing != 0 {
+            request.missing_cell_count += u64::from((cells & !old_missing).count_ones());
+            request
+                .get_entry(index)
+                .copied
+                .update(|it| it & old_missing);
+            request.stored_revision.set(None);
+            request.add_dense_cells(layout, index, cells);
+        }
+        self.update_entry(key, index, |entry| {
+            entry.missing |= cells;
+            entry.held &= !cells;
+            entry.deferred = entry.deferred & !cells | if is_deferred { cells } else { 0 };
+        });
+        old_missing == 0
     }
 }

@@ -34,19 +34,9 @@ impl Planner {
         let Some(key) = self.find_receiver(peer) else {
             return;
         };
-        if let Some(window) = report.get_window() {
-            let layout = &self.state.versions[&self.state.index[key].version].layout;
-            self.state.index.set_window(key, layout, window);
-        }
+        let was_complete = self.state.index[key].missing_cell_count == 0;
         match report {
-            WorkerReport::Snapshot(snapshot) => {
-                let was_complete = self.state.index[key].missing_cell_count == 0;
-                self.apply_snapshot(key, snapshot);
-                if was_complete && self.state.index[key].missing_cell_count > 0 {
-                    self.record_demand(now, key);
-                    self.start_small_request(key);
-                }
-            }
+            WorkerReport::Snapshot(snapshot) => self.apply_snapshot(key, snapshot),
             WorkerReport::Progress(_) if !self.state.index[key].has_snapshot => {}
             WorkerReport::Progress(progress) => self.apply_progress(key, progress),
             WorkerReport::LateAnswers(addresses) => {
@@ -71,6 +61,10 @@ impl Planner {
                     .unreachable_nodes
                     .clone_from(&nodes.current);
             }
+        }
+        if was_complete && self.state.index[key].missing_cell_count > 0 {
+            self.record_demand(now, key);
+            self.start_small_request(key);
         }
     }
 
@@ -126,8 +120,7 @@ impl Planner {
                 && !dispatch::is_orphan(state, assignment)
         });
         let layout = &state.versions[&state.index[key].version].layout;
-        let (missing, held) = (&snapshot.missing_cells, &snapshot.held_cells);
-        if state.index.set_cells(key, layout, missing, held) {
+        if state.index.set_cells(key, layout, snapshot) {
             self.index_queue.push_back(key);
         } else {
             self.dispatcher.queue_receiver(state.now, key);
@@ -145,7 +138,8 @@ impl Planner {
         }
         state.index.set_can_stage(key, snapshot.can_stage);
         if state.index[key].role == Role::Stage {
-            self.stages.adopt_cells(state, key, &missing.union(held));
+            let cells = snapshot.missing_cells.union(&snapshot.held_cells);
+            self.stages.adopt_cells(state, key, &cells);
         }
     }
 
@@ -165,6 +159,10 @@ impl Planner {
             let layout = &state.versions[&state.index[key].version].layout;
             state.index.complete_cells(key, layout, (region, cells));
             trim_exclusions(state, key, region);
+        }
+        if let Some(change) = &progress.window {
+            let layout = &state.versions[&state.index[key].version].layout;
+            state.index.change_window(key, layout, change);
         }
         state.refresh_job(key);
         let results = &progress.ended_assignments;

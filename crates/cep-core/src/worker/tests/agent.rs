@@ -1,8 +1,10 @@
 //! The receiver of an agent: evictions, and the loss of a holder whose bytes are in its cache.
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
 use super::*;
 use crate::monitor::{Handover, HolderEvidence, QUERY_INTERVAL};
-use crate::worker::reporter::ReportKind;
 
 /// Returns the receiver of an agent that has cached everything, and whose tasks have ended long ago.
 fn create_idle_receiver() -> (Scenario, Demand) {
@@ -48,6 +50,92 @@ fn create_watching_task() -> Scenario {
 fn get_unsupported_cached(scenario: &Scenario) -> RangeSet {
     let evidence = scenario.worker.get_holder_evidence().unwrap_or_default();
     (evidence.unsupported).subtract(&scenario.worker.get_unsupported())
+}
+
+/// Returns the snapshot or the progress that is due.
+fn poll_report(scenario: &mut Scenario) -> Option<WorkerReport> {
+    let actions = std::iter::from_fn(|| scenario.worker.poll_action(scenario.now));
+    let reports = actions.filter_map(|action| match action {
+        Action::Report(report @ (WorkerReport::Snapshot(_) | WorkerReport::Progress(_))) => {
+            Some(report)
+        }
+        _ => None,
+    });
+    reports.last()
+}
+
+/// The cells of a receiver as a leader knows them.
+#[derive(Debug, Default, PartialEq, Eq)]
+struct ReportedCells {
+    missing: RangeSet,
+    open: RangeSet,
+    held: RangeSet,
+}
+
+impl ReportedCells {
+    fn apply_report(&mut self, report: WorkerReport) {
+        match report {
+            WorkerReport::Snapshot(snapshot) => {
+                let window = snapshot.window.unwrap();
+                self.held = snapshot.held_cells.subtract(&window.expired_cells);
+                (self.missing, self.open) = (snapshot.missing_cells, window.open_cells);
+            }
+            WorkerReport::Progress(progress) => {
+                let (completed, change) = (&progress.completed_cells, progress.window.unwrap());
+                assert!(!change.opened_cells.intersects(&self.open));
+                let missing = change.opened_cells.union(&change.deferred_cells);
+                self.missing = self.missing.subtract(completed).union(&missing);
+                self.open =
+                    (self.open.subtract(&completed.union(&missing))).union(&change.opened_cells);
+                self.held =
+                    (self.held.union(completed)).subtract(&missing.union(&change.expired_cells));
+            }
+            _ => unreachable!("poll_report returns only snapshots and progress"),
+        }
+    }
+}
+
+#[test]
+fn progress_of_an_agent_has_only_differences_and_adds_up_to_its_snapshot() {
+    for seed in 0..300 {
+        let (mut rng, mut scenario) = (StdRng::seed_from_u64(seed), Scenario::new());
+        let (all, mut reported) = (
+            scenario.worker.coverage.get_missing(),
+            ReportedCells::default(),
+        );
+        let mut demand = Demand {
+            needed: all.clone(),
+            ..Demand::default()
+        };
+        for step in 0..seed % 30 + 1 {
+            let (segment, start) = (rng.random_range(0..2), rng.random_range(0..1024));
+            let range = start..start + rng.random_range(1..300);
+            match rng.random_range(0..6) {
+                0 | 1 => {
+                    let leaves = scenario.layout.get_selected_leaves(segment, range);
+                    scenario.worker.handle_cached(segment, &leaves);
+                }
+                2 => scenario.worker.handle_evicted(segment, &range),
+                3 => demand.needed = all.subtract(&range.into()),
+                4 => demand.deferred = range.into(),
+                _ => demand.deferred = RangeSet::new(),
+            }
+            scenario.worker.set_demand(demand.clone());
+            scenario.now += Duration::from_millis(rng.random_range(0..2) * 50);
+            scenario.worker.reporter.request_urgent_report();
+            if let Some(report) = poll_report(&mut scenario) {
+                assert_eq!(matches!(report, WorkerReport::Snapshot(_)), step == 0);
+                reported.apply_report(report);
+            }
+        }
+        scenario.now += Duration::from_millis(500);
+        poll_report(&mut scenario).inspect(|report| reported.apply_report(report.clone()));
+
+        scenario.worker.handle_attached();
+        let mut expected = ReportedCells::default();
+        expected.apply_report(poll_report(&mut scenario).unwrap());
+        assert_eq!(reported, expected, "seed {seed}");
+    }
 }
 
 #[test]
@@ -111,26 +199,27 @@ fn report_of_a_task_is_withdrawn_when_its_agent_vouches_again() {
 }
 
 #[test]
-fn eviction_causes_a_snapshot_only_if_a_task_needs_the_evicted_leaves() {
+fn eviction_reopens_cells_only_if_a_task_needs_the_evicted_leaves() {
     let mut scenario = Scenario::new();
     let all = scenario.worker.coverage.get_missing();
+    // Returns whether the next report opens cells.
     let set_needed = |scenario: &mut Scenario, needed| {
         scenario.worker.set_demand(Demand {
             needed,
             ..Demand::default()
         });
-        let report = scenario.worker.get_next_report();
-        matches!(report, Some((ReportKind::Snapshot, Duration::ZERO)))
+        scenario.now += Duration::from_millis(500);
+        matches!(poll_report(scenario), Some(WorkerReport::Progress(progress))
+            if !progress.window.as_ref().unwrap().opened_cells.is_empty())
     };
     set_needed(&mut scenario, all.clone());
-    scenario.run(Duration::from_millis(100), &serve_all);
-    // A block has the first and the last selected run of a segment, and its task has taken them.
+    // A block has the first and the last selected leaves of a segment, and its task has taken them.
     let leaves = scenario.layout.get_selected_leaves(0, 0..FILE_BYTES);
-    let ends = [leaves.iter().next(), leaves.iter().next_back()];
-    let block = RangeSet::from_iter(ends.into_iter().flatten());
+    let block = leaves.subtract(&(64..320).into());
     scenario.worker.handle_cached(0, &block);
     let remaining = scenario.worker.coverage.get_missing();
     assert_ne!(remaining, all);
+    assert!(!set_needed(&mut scenario, remaining.clone()));
 
     scenario.worker.handle_evicted(0, &block.bounds().unwrap());
 
