@@ -6,16 +6,18 @@
 
 **Cause.** The rank whose file equals the parent's omits it, so the seal never compares the two.
 
-**Fix, in part.** With `--part`, `publish` exits with 2 for a file that is unchanged since the node bound it, if the parent has other content. It sees only the bindings
-of the layers that the parent uses, so it misses the conflict once no file of the earlier step is left.
+**Fix.** The publisher logs the parent's IDs of the files that it omits (`RecordInheritedFiles`), and the seal compares them with the files of the new layer
+(`catalog/inheritance.rs`). Other content fails the seal, as it does without the option. The exception is a later publication on a node with one publisher, which replaces the file.
 
-The first version of that check also refused a rank's own symbolic link that had moved to an earlier checkpoint (late-1, found by another tester), since bindings
-have paths and no names. A segment that was published from the same directory is now no conflict. Test: `skip_unchanged_refuses_moved_link.py`.
+The first fix was a check in the publisher, for a file that was unchanged since the node bound it while the parent had other content. It saw only the layers that the parent uses,
+sealed one wrong step first, and at first refused a rank's own moved link (late-1, `skip_unchanged_refuses_moved_link.py`). It is removed.
+
+**Cost.** One more log entry for each publication that omits a file, of a few bytes for each run of omitted files. The catalog drops it at the seal.
 
 | Other option | Why not |
 |---|---|
 | Inherit the other rank's content | The version would silently differ from this rank's directory |
 | Skip no file with several holders | Pinned copies are holders too, so a dataset with a target would inherit nothing |
-| Give the seal the names that each publisher has omitted | This would be complete. It changes the node's publications, the inventory and the seal, and has not been tried |
+| Keep the omitted names on the node | A further file for adoption, orphans and cleaning to handle, and an old disk would lose it silently |
 
-**Tests.** `skip_unchanged_alternates_conflicting_ranks.py`. The remaining case is `skip_unchanged_alternates_ranks_that_rewrite_all_files.py`, an expected failure.
+**Tests.** `skip_unchanged_alternates_conflicting_ranks.py`, `skip_unchanged_alternates_ranks_that_rewrite_all_files.py`, and two in `test_model_steps.py`.

@@ -161,3 +161,66 @@ def test_only_files_that_the_node_serves_from_the_same_path_are_inherited(
             remove_missing=True,
             part=(0, 2),
         )
+
+
+def publish_ranks(
+    cluster: LocalCluster, step: int, directories: list[Path], removed_paths: tuple[str, ...] = ()
+) -> None:
+    """Publish the directory of each rank. The last rank removes `removed_paths`."""
+    for rank, directory in enumerate(directories):
+        cluster.client.publish(
+            f"run@step-{step}",
+            directory,
+            cluster.get_node_directory(0),
+            part=(rank, len(directories)),
+            parent="run@latest" if step else None,
+            removed_paths=list(removed_paths) if directory == directories[-1] else [],
+            skip_unchanged=step > 0,
+        )
+
+
+def test_removed_directory_keeps_the_unchanged_files_of_another_rank(
+    own_cluster: LocalCluster,
+) -> None:
+    directories = [
+        own_cluster.write_files({"d/a": b"a"}),
+        own_cluster.write_files({"d/b": b"b", "c": b"c"}),
+    ]
+    publish_ranks(own_cluster, 0, directories)
+    own_cluster.client.seal("run@step-0")
+    (directories[1] / "d" / "b").rename(directories[1] / "b")
+    publish_ranks(own_cluster, 1, directories, ("d",))
+    own_cluster.client.seal("run@step-1")
+    assert download_step(own_cluster, 1) == {"b": b"b", "c": b"c", "d/a": b"a"}
+
+
+def test_seal_refuses_other_content_for_an_omitted_file_until_it_is_deleted(
+    own_cluster: LocalCluster,
+) -> None:
+    directories = [own_cluster.write_files({"a": b"old", name: b"own"}) for name in "bc"]
+    publish_ranks(own_cluster, 0, directories)
+    own_cluster.client.seal("run@step-0")
+    (directories[0] / "a").write_bytes(b"new")
+    publish_ranks(own_cluster, 1, directories)
+    with pytest.raises(cep.InvalidRequestError, match='file "a": the replicas on .* disagree'):
+        own_cluster.client.seal("run@step-1")
+    (directories[1] / "a").unlink()
+    publish_ranks(own_cluster, 1, directories, ("a",))
+    own_cluster.client.seal("run@step-1")
+    assert download_step(own_cluster, 1) == {"a": b"new", "b": b"own", "c": b"own"}
+
+
+def test_later_publication_of_one_publisher_replaces_an_omitted_file(
+    own_cluster: LocalCluster,
+) -> None:
+    directory = own_cluster.write_files({"a": b"old", "b": b"own"})
+    for step in range(2):
+        publish_ranks(own_cluster, step, [directory])
+        if step:
+            correction = own_cluster.write_files({"a": b"new"})
+            node_directory = own_cluster.get_node_directory(0)
+            own_cluster.client.publish(
+                "run@step-1", correction, node_directory, parent="run@step-0"
+            )
+        own_cluster.client.seal(f"run@step-{step}")
+    assert download_step(own_cluster, 1) == {"a": b"new", "b": b"own"}

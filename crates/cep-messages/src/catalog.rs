@@ -21,6 +21,11 @@ use crate::time::UnixSeconds;
 /// The limit of the paths in one [`CatalogCall::Resolve`].
 pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
 
+/// The limit of the runs in one command that records inherited files or republished segments.
+pub const MAX_RECORDED_RUN_COUNT: usize = 65_536;
+/// Separates the description of a source from the hash of the paths that its publication removes.
+pub const REMOVALS_SEPARATOR: &str = " with removals ";
+
 /// A call on the catalog. Each variant names its reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogCall {
@@ -131,6 +136,16 @@ pub enum CatalogCall {
         name: VersionName,
         parent: Parent,
     },
+    /// Adds to the files of the parent that `publication` has omitted as unchanged, unless `name` is not
+    /// open: [`CatalogReply::Done`].
+    RecordInheritedFiles {
+        name: VersionName,
+        publication: PublicationId,
+        files: RangeSet,
+    },
+    /// Lists the segments of a sealed version that one publisher had inherited, and another has published
+    /// again with the same content: [`CatalogReply::Segments`].
+    ListRepublishedSegments(VersionId),
 }
 
 /// The most addresses in [`CatalogCall::SetNodeAddresses`].
@@ -526,6 +541,17 @@ pub enum CatalogCommand {
     Repair(crate::repair::RepairCommand),
     /// Records that an append rewrites `segments` of the sealed layer `version` in the published files.
     RecordPreservedSegments {
+        version: VersionId,
+        segments: RangeSet,
+    },
+    /// See [`CatalogCall::RecordInheritedFiles`].
+    RecordInheritedFiles {
+        name: VersionName,
+        publication: PublicationId,
+        files: RangeSet,
+    },
+    /// Sets the result of [`CatalogCall::ListRepublishedSegments`] for the open `version`, by the IDs in its layer.
+    RecordRepublishedSegments {
         version: VersionId,
         segments: RangeSet,
     },

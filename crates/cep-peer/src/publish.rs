@@ -8,8 +8,11 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use cep_layout::{NodeId, Selection, SelectionItem, VersionName, trim_path};
-use cep_messages::catalog::{CatalogCall, CatalogReply, Parent, PublishRequest, RecordPage};
+use cep_layout::{NodeId, RangeSet, Selection, SelectionItem, VersionName, trim_path};
+use cep_messages::catalog::{
+    CatalogCall, CatalogReply, MAX_RECORDED_RUN_COUNT, Parent, PublishRequest, REMOVALS_SEPARATOR,
+    RecordPage,
+};
 use cep_messages::publication::PublicationId;
 use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient, catalog, wait_unless_stalled};
 use cep_store::holder::{
@@ -175,7 +178,7 @@ fn describe_removals(parent: &Parent) -> String {
         return String::new();
     }
     let digest = blake3::hash(&cep_messages::encode(&paths)).to_hex();
-    format!(" with removals {}", &digest[..16])
+    format!("{REMOVALS_SEPARATOR}{}", &digest[..16])
 }
 
 fn check_removed_paths(paths: &[String], remedy: &str) -> Result<(), Error> {
@@ -246,14 +249,15 @@ async fn record_publication(
     result
 }
 
-/// Applies `skip_unchanged` of `source` to its `scan`, and `remove_missing` to `parent`.
+/// Applies `skip_unchanged` of `source` to its `scan`, and `remove_missing` to `parent`. Also returns the
+/// parent's files that it has omitted.
 async fn compare_with_parent(
     client: &SchedulerClient,
     parent: &mut Parent,
     directory: NodeDirectory,
     mut scan: Scan,
     source: &PublicationSource,
-) -> Result<Scan, Error> {
+) -> Result<(Scan, RangeSet), Error> {
     let prefix = trim_path(source.file_name.as_deref().unwrap_or_default()).to_owned();
     let resolution = catalog::resolve(client, &parent.name, std::slice::from_ref(&prefix)).await?;
     let (id, entries) = (resolution.version.get_catalog_id(), resolution.entries);
@@ -264,7 +268,8 @@ async fn compare_with_parent(
     };
     let layers = catalog::list_layers(client, Some(id)).await?;
     let (skip_unchanged, remove_missing) = (source.skip_unchanged, source.remove_missing);
-    let is_part = source.part.is_some();
+    let republished =
+        catalog::call_catalog!(client, CatalogCall::ListRepublishedSegments(id) => Segments);
     let mut removed_paths = std::mem::take(&mut parent.removed_paths);
     let compare = move || {
         let records = SealedRecords {
@@ -275,17 +280,25 @@ async fn compare_with_parent(
         if remove_missing {
             removed_paths = scan.list_missing_paths(&records, &prefix);
         }
-        if skip_unchanged {
-            scan.skip_unchanged_files(&records, &removed_paths, &directory, &layers, is_part)?;
-        }
-        Ok((scan, removed_paths))
+        let inherited = match skip_unchanged {
+            true => scan.skip_unchanged_files(
+                &records,
+                &removed_paths,
+                &directory,
+                &layers,
+                &republished,
+            )?,
+            false => RangeSet::new(),
+        };
+        Ok((scan, removed_paths, inherited))
     };
-    (scan, parent.removed_paths) = run_disk_operation(&source.path, compare).await?;
+    let inherited;
+    (scan, parent.removed_paths, inherited) = run_disk_operation(&source.path, compare).await?;
     check_removed_paths(
         &parent.removed_paths,
         "publish this version without --parent",
     )?;
-    Ok(scan)
+    Ok((scan, inherited))
 }
 
 /// Hashes `scan`, the files of `source`, and has the node adopt them.
@@ -299,7 +312,17 @@ async fn submit_files(
     if let Some(parent) = &mut request.parent
         && (source.skip_unchanged || source.remove_missing)
     {
-        scan = compare_with_parent(client, parent, directory.clone(), scan, source).await?;
+        let inherited;
+        (scan, inherited) =
+            compare_with_parent(client, parent, directory.clone(), scan, source).await?;
+        for runs in inherited.ranges().chunks(MAX_RECORDED_RUN_COUNT) {
+            let call = CatalogCall::RecordInheritedFiles {
+                name: request.name.clone(),
+                publication: request.publication,
+                files: runs.iter().cloned().collect(),
+            };
+            client.call_catalog(call).await?;
+        }
     }
     let stage = move || StagedPublication::create(&directory, request.publication, scan);
     let staged = run_disk_operation(&source.path, stage).await?;

@@ -64,6 +64,7 @@ impl Right {
             CatalogCall::GetRecords { version, .. }
             | CatalogCall::ListDirectory { version, .. }
             | CatalogCall::GetNodeRecords { version, .. }
+            | CatalogCall::ListRepublishedSegments(version)
             | CatalogCall::GetSegmentRecord { version, .. }
             | CatalogCall::Replication(
                 ReplicationCall::ListBatches { version, .. }
@@ -79,6 +80,7 @@ impl Right {
             | CatalogCall::Publish(request) => Self::Publish(request.name.clone()),
             CatalogCall::Seal { name, .. }
             | CatalogCall::Remove { name, .. }
+            | CatalogCall::RecordInheritedFiles { name, .. }
             | CatalogCall::RemovePaths { name, .. } => Self::Publish(name.clone()),
             CatalogCall::ListVersions { .. }
             | CatalogCall::FindObsoletePublications { .. }

@@ -23,9 +23,7 @@ def find_alternating_content(keeps_history: bool) -> Iterator[str]:
         for rank, node in enumerate("ab"):
             (directories[rank] / f"history-{rank}-{step if keeps_history else 0}").write_bytes(b"values")
             arguments = [f"run@step-{step}", directories[rank], "--node", cluster.directory / node, f"--part={rank}/2", *options]
-            if (result := run_logged(cluster, "publish", *arguments)).returncode:
-                assert result.returncode == 2 and "another publisher has replaced" in result.stderr and contents == [b"old", b"new"]
-                return
+            assert not run_logged(cluster, "publish", *arguments).returncode
         if (result := run_logged(cluster, "seal", f"run@step-{step}")).returncode:
             assert result.returncode == 2 and "disagree" in result.stderr
             return

@@ -189,6 +189,7 @@ impl AccessState {
                 (Some(name), exists.then(|| Effect::Removal(name.clone())))
             }
             CatalogCommand::WithdrawPublication { name, .. }
+            | CatalogCommand::RecordInheritedFiles { name, .. }
             | CatalogCommand::DiscardPublication { name, .. } => (Some(name), None),
             CatalogCommand::StartPublication { version, .. }
             | CatalogCommand::AddPublicationWithLayout { version, .. }

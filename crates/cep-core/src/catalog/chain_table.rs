@@ -78,16 +78,18 @@ impl SharedChain {
     }
 
     /// Checks the version that `child` would be with the files of `layer` and the removals of the
-    /// `included` publications. Returns what its seal must log.
+    /// `included` publications, which spare `inherited_files`. Returns what its seal must log.
     pub fn prepare_child(
         &self,
         child: &OpenChild,
         included: impl Fn(PublicationId) -> bool,
+        inherited_files: &RangeSet,
         layer: &Arc<Manifest>,
     ) -> Result<ChildSeal, LayoutError> {
         let removals = child.removed_files.iter();
         let removals = removals.filter(|(publication, _)| publication.is_none_or(&included));
         let removed_files: RangeSet = removals.flat_map(|(_, files)| files).collect();
+        let removed_files = removed_files.subtract(inherited_files);
         let mut tables = Chain::clone(&self.tables);
         let index = tables.add_layer(child.parent, &removed_files, layer.clone())?;
         let version = tables.get_version(index);

@@ -110,8 +110,11 @@ impl Model {
         let manifest = Arc::new(create_manifest(&added));
         let placement = Arc::new((0..manifest.segment_count()).map(|_| [NodeId(1)]).collect());
         let version = self.catalog.find_version(&name).unwrap();
-        let child = (self.catalog.find_open_child(version))
-            .map(|(chain, child)| chain.prepare_child(&child, |_| true, &manifest).unwrap());
+        let child = (self.catalog.find_open_child(version)).map(|(chain, child)| {
+            chain
+                .prepare_child(&child, |_| true, &RangeSet::new(), &manifest)
+                .unwrap()
+        });
         let (digest, attempt, time) = (manifest.digest(), TaskId::default(), 0);
         let bytes = cep_messages::encode(&SealedContent {
             manifest,

@@ -21,6 +21,7 @@ mod format_3;
 mod format_4;
 pub(crate) mod format_5;
 mod holdings;
+mod inheritance;
 mod inventory;
 mod listing;
 mod open;
@@ -58,6 +59,8 @@ pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
 pub(crate) use format_3::CatalogV3;
 pub(crate) use format_4::CatalogV4;
+use inheritance::InheritanceTable;
+pub use inheritance::InheritedFiles;
 pub use inventory::Inventory;
 pub use open::{OpenVersion, SealedContent};
 use pinned_segments::PinnedSegments;
@@ -96,6 +99,7 @@ pub struct Catalog {
     repair: RepairState,
     /// The segments of each layer that an append rewrites in the published files.
     preserved: BTreeMap<VersionId, Arc<RangeSet>>,
+    inheritance: InheritanceTable,
     #[serde(skip)]
     changes: RecentChanges,
 }
@@ -257,6 +261,15 @@ impl Catalog {
             }
             CatalogCommand::RecordPreservedSegments { version, segments } => {
                 self.record_preserved_segments(version, &segments)?;
+            }
+            CatalogCommand::RecordInheritedFiles {
+                name,
+                publication,
+                files,
+            } => self.record_inherited_files(&name, publication, &files),
+            CatalogCommand::RecordRepublishedSegments { version, segments } => {
+                self.require_open(version)?;
+                (self.inheritance.republished_segments).insert(version, segments.into());
             }
             CatalogCommand::AddReplica {
                 version,
@@ -512,6 +525,7 @@ impl Catalog {
         }
         self.removed_digests.remove(&name);
         self.open.remove(&version);
+        self.inheritance.inherited_files.remove(&version);
         self.seals.close_version(version);
         self.seal_order.insert(&info, stamp);
         let sealed = SealedVersion {

@@ -57,6 +57,8 @@ impl Catalog {
             self.record_removal(version, is_confirmed);
         }
         self.ids.remove(name);
+        self.inheritance.inherited_files.remove(&version);
+        self.inheritance.republished_segments.remove(&version);
         self.seals.close_version(version);
         self.release_segments(root, unused, is_confirmed);
         if self.sealed.contains_key(&version) {

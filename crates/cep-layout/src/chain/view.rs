@@ -52,6 +52,21 @@ impl ChainView<'_> {
         Ok((digest.finish(), byte_count))
     }
 
+    /// Returns whether `file` has the cuts and the roots of `other_file` in `other`.
+    pub fn has_equal_file(&self, file: FileId, other: &Manifest, other_file: FileId) -> bool {
+        let (layer, local_file) = self.locate_file(file);
+        let describe = |manifest: &Manifest, file| {
+            let segments = manifest.get_file_segments(file);
+            Vec::from_iter(segments.map(|id| {
+                (
+                    manifest.get_segment_extent(id),
+                    manifest.get_segment_root(id),
+                )
+            }))
+        };
+        describe(&layer.manifest, local_file) == describe(other, other_file)
+    }
+
     /// Fails if one of the files of `layer` is a directory of this version, or is below one of its files.
     pub fn check_directories(&self, layer: &Manifest) -> Result<(), LayoutError> {
         let (mut previous, mut position) = ("", 0);

@@ -182,6 +182,22 @@ impl CatalogService {
                     .run_while_serving(self.remove_paths(name, parent))
                     .await
             }
+            CatalogCall::RecordInheritedFiles {
+                name,
+                publication,
+                files,
+            } => {
+                self.propose(CatalogCommand::RecordInheritedFiles {
+                    name,
+                    publication,
+                    files,
+                })
+                .await
+            }
+            CatalogCall::ListRepublishedSegments(version) => self
+                .read_linearizably(|catalog| catalog.list_republished_segments(version))
+                .await
+                .map(CatalogReply::Segments),
             CatalogCall::Seal {
                 name,
                 seal,
@@ -348,6 +364,8 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
         | CatalogCall::WithdrawPublication(_)
         | CatalogCall::DiscardPublication(_)
         | CatalogCall::RemovePaths { .. }
+        | CatalogCall::RecordInheritedFiles { .. }
+        | CatalogCall::ListRepublishedSegments(_)
         | CatalogCall::Publish(_) => ("publishing", Role::Publisher),
         CatalogCall::Seal { .. } => ("sealing", Role::Publisher),
         CatalogCall::Remove { .. } if identity.role == Role::Scheduler => return Ok(()),

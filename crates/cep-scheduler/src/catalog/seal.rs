@@ -9,7 +9,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use cep_core::catalog::{
-    Assembly, Catalog, Inventory, OpenChild, OpenVersion, SealError, SealedContent, SharedChain,
+    Assembly, Catalog, InheritedFiles, Inventory, OpenChild, OpenVersion, SealError, SealedContent,
+    SharedChain,
 };
 use cep_layout::{
     Extent, Hash, MAX_MANIFEST_PIECE_BYTES, Manifest, NodeId, PartOrder, VersionId, VersionInfo,
@@ -129,8 +130,25 @@ impl CatalogService {
                 None,
             );
             if let Some(parent) = parent.clone() {
-                let seal = prepare_child(parent, publications, content.manifest.clone(), options);
-                let seal = seal.await.map_err(|error| describe_failure(name, error))?;
+                let inherited = (self.raft).read(|state| {
+                    state
+                        .catalog
+                        .list_inherited_files(version, &open, &publications)
+                });
+                let (service, layer) = (self.clone(), content.clone());
+                let prepare = move || {
+                    let get_label = |node| service.get_node_label(node);
+                    let segments =
+                        inherited.compare_layer((&parent.0, &parent.1), &layer, get_label)?;
+                    prepare_child(parent, &publications, &inherited, &layer.manifest, options)
+                        .map(|seal| (seal, segments))
+                };
+                let result = run_blocking(prepare).await;
+                let (seal, segments) = result.map_err(|error| describe_failure(name, error))?;
+                if !segments.is_empty() && !options.is_dry_run {
+                    let command = CatalogCommand::RecordRepublishedSegments { version, segments };
+                    self.propose_step(command).await?;
+                }
                 (info.digest, info.file_count, info.byte_count) =
                     (seal.digest, seal.file_count, seal.byte_count);
                 child = Some(seal);
@@ -252,18 +270,17 @@ impl CatalogService {
 }
 
 /// Combines the files of `layer` with those that `child` inherits, and checks the result.
-async fn prepare_child(
+fn prepare_child(
     (chain, child): (SharedChain, Arc<OpenChild>),
-    publications: BTreeSet<PublicationId>,
-    layer: Arc<Manifest>,
+    publications: &BTreeSet<PublicationId>,
+    inherited: &InheritedFiles,
+    layer: &Arc<Manifest>,
     options: SealOptions,
 ) -> Result<ChildSeal, SealError> {
-    let has_layer = layer.file_count() > 0;
-    let prepare = move || chain.prepare_child(&child, |id| publications.contains(&id), &layer);
-    let seal = run_blocking(prepare)
-        .await
+    let is_included = |id| publications.contains(&id);
+    let seal = (chain.prepare_child(&child, is_included, &inherited.collect_files(), layer))
         .map_err(SealError::from_problem)?;
-    if !has_layer && seal.removed_files.is_empty() {
+    if layer.file_count() == 0 && seal.removed_files.is_empty() {
         return Err(SealError::from_problem(
             "no file has been published or removed",
         ));

@@ -57,7 +57,6 @@ pub struct Scan {
     pub description: String,
     /// The same for the given path, and for the trimmed name of a directory, where these differ.
     pub(super) other_descriptions: BTreeSet<String>,
-    pub(super) canonical_path: PathBuf,
     pub(super) files: Vec<ScannedFile>,
     pub(super) is_appendable: bool,
 }
@@ -117,7 +116,6 @@ impl PublicationSource {
         ]);
         other_descriptions.remove(&description);
         Ok(Scan {
-            canonical_path,
             description,
             other_descriptions,
             files,

@@ -52,7 +52,6 @@ impl StagedPublication {
             other_descriptions,
             mut files,
             is_appendable,
-            ..
         } = scan;
         wait_for_timestamp_intervals(files.iter().map(|file| file.source.fingerprint));
         run_on_all_cores(|| {

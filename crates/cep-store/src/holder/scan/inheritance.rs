@@ -7,7 +7,8 @@ use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::path::PathBuf;
 
-use cep_layout::{Lineage, SegmentRecord, VersionInfo};
+use cep_layout::{Lineage, RangeSet, SegmentRecord, VersionInfo};
+use rayon::iter::Either;
 use rayon::prelude::*;
 
 use super::Scan;
@@ -40,18 +41,16 @@ impl Scan {
     }
 
     /// Drops the files that the version inherits unchanged from `parent`. The node of `directory`
-    /// stores those in `layers`. Nothing at or below `removed_paths` is inherited.
-    ///
-    /// With `is_part`, it fails for an unchanged file that another publisher has replaced. Otherwise two
-    /// publishers would replace each other's content in turn, and no seal would compare them.
+    /// stores those in `layers`. Nothing at or below `removed_paths` is inherited, nor a file with one
+    /// of `republished_segments`. Returns the parent's IDs of the dropped files.
     pub fn skip_unchanged_files(
         &mut self,
         parent: &SealedRecords,
         removed_paths: &[String],
         directory: &NodeDirectory,
         layers: &[VersionInfo],
-        is_part: bool,
-    ) -> Result<(), HolderError> {
+        republished_segments: &RangeSet,
+    ) -> Result<RangeSet, HolderError> {
         let copies = load_published_copies(directory, layers)?;
         let removed: HashSet<_> = (removed_paths.iter())
             .map(|path| cep_layout::trim_path(path))
@@ -63,42 +62,26 @@ impl Scan {
             .chunk_by(|left, right| left.file == right.file)
             .map(|segments| (segments[0].file, segments))
             .collect();
-        let find_parent_file = |file: &ScannedFile| {
+        let find_inherited_id = |file: &ScannedFile| {
+            record_progress();
             let mut paths = iter_ancestors(&file.name).chain([file.name.as_str()]);
             let record = records.get(file.name.as_str());
             let record = record.filter(|_| !paths.any(|path| removed.contains(path)))?;
             let segments = segments.get(&record.id).copied().unwrap_or_default();
             let copies = copies.get(&file.source.path).map_or(&[][..], Vec::as_slice);
-            Some((record.length, segments, copies))
-        };
-        let is_inherited = |file: &ScannedFile| {
-            record_progress();
-            find_parent_file(file).is_some_and(|(length, segments, copies)| {
-                length == file.file_length && is_unchanged(file, segments, copies)
-            })
-        };
-        // A name can move to another file of the same publisher, as a symbolic link does.
-        let sources: HashSet<_> = self.files.iter().map(|file| &file.source.path).collect();
-        let own_ids: HashSet<_> = (copies.iter())
-            .filter(|(path, _)| path.starts_with(&self.canonical_path) || sources.contains(path))
-            .flat_map(|(_, copies)| copies.iter().map(|copy| copy.id))
-            .collect();
-        let is_conflict = |file: &&ScannedFile| {
-            find_parent_file(file).is_some_and(|(length, segments, copies)| {
-                !segments.iter().any(|segment| own_ids.contains(&segment.id))
-                    && is_superseded(file, length, segments, copies)
-            })
+            let is_inherited = record.length == file.file_length
+                && !(segments.iter()).any(|it| republished_segments.contains(it.id.into()))
+                && is_unchanged(file, segments, copies);
+            is_inherited.then_some(u64::from(record.id))
         };
         let files = std::mem::take(&mut self.files).into_par_iter();
-        self.files = run_on_all_cores(|| Ok(files.filter(|file| !is_inherited(file)).collect()))?;
-        if is_part && let Some(file) = self.files.iter().find(is_conflict) {
-            return Err(HolderError::Invalid(format!(
-                "{:?} is unchanged since an earlier version, but another publisher has replaced {:?} \
-                 with other content; update or delete that file, or touch it to publish it again",
-                file.source.path, file.name
-            )));
-        }
-        Ok(())
+        let classify = |file| match find_inherited_id(&file) {
+            Some(id) => Either::Left(id..id + 1),
+            None => Either::Right(file),
+        };
+        let inherited: Vec<_>;
+        (inherited, self.files) = run_on_all_cores(|| Ok(files.partition_map(classify)))?;
+        Ok(inherited.into_iter().collect())
     }
 }
 
@@ -133,26 +116,6 @@ fn load_published_copies(
         }
     }
     Ok(copies)
-}
-
-/// Returns whether `file` is unchanged since it became one of `copies`, and the parent has other content
-/// for it, with `length` and `segments`.
-fn is_superseded(
-    file: &ScannedFile,
-    length: u64,
-    segments: &[SegmentRecord],
-    copies: &[BoundSegment],
-) -> bool {
-    let mut copies =
-        (copies.iter()).filter(|copy| copy.source.fingerprint == file.source.fingerprint);
-    let segments: HashMap<_, _> = (segments.iter())
-        .map(|segment| (segment.extent.bounds().start, segment))
-        .collect();
-    copies.any(|copy| {
-        let segment = segments.get(&copy.extent.bounds().start);
-        length != file.file_length
-            || segment.is_some_and(|it| it.extent == copy.extent && it.root != copy.root)
-    })
 }
 
 /// Returns whether `file` is whole and has the content of `segments`, and each is among its `copies`.
