@@ -151,6 +151,9 @@ fn print_timeline(machines: &MachineSummary, scale: f64) {
     );
     for [start, end] in machines.samples.array_windows() {
         let duration_s = end.time_s - start.time_s;
+        if duration_s == 0.0 {
+            continue;
+        }
         let get_rate = |start: u64, end: u64| scale * (end - start) as f64 / duration_s;
         let counters = start.holder_sent_bytes.iter().zip(&end.holder_sent_bytes);
         let rates = collect_sorted(counters.map(|(&start, &end)| get_rate(start, end)));

@@ -8,6 +8,8 @@ mod cache;
 mod cores;
 mod summary;
 mod task;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::time::Duration;
