@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use cep_layout::{Hash, VersionName};
 use cep_session::{Error, SchedulerClient, catalog};
-use cep_store::worker::{StoredRequest, read_unfinished_request};
+use cep_store::worker::read_unfinished_request;
 
 use super::{AliasKey, Destination, Query};
 
@@ -51,27 +51,8 @@ impl Query {
         (stored.key == self.compute_alias_key(client, titles, version)).then(|| version.clone())
     }
 
-    /// Returns whether `stored` is a request for every file of a version, by its spelling and not only
-    /// because its paths happen to match all of them.
-    pub(super) fn is_whole_version_query(client: &SchedulerClient, stored: &StoredRequest) -> bool {
-        let name = &stored.layout.version().name;
-        let alias = format!("{}@latest", name.get_dataset()).parse().ok();
-        alias.into_iter().chain([name.clone()]).any(|version| {
-            // The stored key is a hash, so each spelling of the root is tried.
-            let roots = [None, Some(""), Some("."), Some("./"), Some("/"), Some("/.")];
-            roots.into_iter().any(|root| {
-                let query = Self {
-                    version: version.clone(),
-                    paths: Vec::from_iter(root.map(str::to_owned)),
-                    patterns: Vec::new(),
-                };
-                stored.key == query.compute_alias_key(client, &[], name)
-            })
-        })
-    }
-
     /// The key includes `version`, so that no rerun takes an output of another version for its own.
-    fn compute_alias_key(
+    pub(super) fn compute_alias_key(
         &self,
         client: &SchedulerClient,
         titles: &[String],

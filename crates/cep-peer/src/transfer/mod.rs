@@ -5,6 +5,7 @@ mod delegation;
 mod driver;
 mod holders;
 mod latest;
+mod mirror;
 mod prior_wait;
 mod query;
 mod request;

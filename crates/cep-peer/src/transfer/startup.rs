@@ -28,7 +28,7 @@ use super::holders::HeldSegments;
 use super::prior_wait::StartupWait;
 use super::stages::Stages;
 use super::waiting::LeaderWait;
-use super::{AliasKey, Attachment, Destination, GetRequest, Holders, Query, ResolvedQuery};
+use super::{AliasKey, Attachment, Destination, GetRequest, Holders, ResolvedQuery};
 use crate::agent::{Feed, select_task_window};
 use crate::pool::Pool;
 use crate::pull::Receiver;
@@ -355,10 +355,22 @@ async fn open_store(
         form: query.form.clone(),
         layout: query.layout.clone(),
     };
-    let is_mirror =
-        (lock.get_request()).is_some_and(|it| Query::is_whole_version_query(client, it));
+    let is_reduction = match lock.get_request().filter(|_| *update) {
+        Some(earlier) => {
+            let check = Box::pin(super::mirror::is_mirror_reduced(client, earlier, &stored));
+            wait.wait_for_call(check).await
+        }
+        None => Ok(false),
+    };
+    let is_reduction = match is_reduction {
+        Ok(is_reduction) => is_reduction,
+        Err(error) => {
+            let _ = wait.wait_for_disk(move || drop(lock)).await;
+            return Err(error);
+        }
+    };
     let store = wait
-        .wait_for_disk(move || WorkerStore::open(lock.with_whole_version(is_mirror), stored))
+        .wait_for_disk(move || WorkerStore::open(lock.with_reduction(is_reduction), stored))
         .await??;
     let open = if is_offline {
         Opened::ResumedOffline

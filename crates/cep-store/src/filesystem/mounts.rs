@@ -61,6 +61,11 @@ impl MountTable {
         Self(text.lines().filter_map(parse_line).collect())
     }
 
+    /// Returns whether the table could not be read.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns the mount point above the canonical `path`, unless its file system has a server.
     pub(crate) fn find_local_mount_point<'a>(&self, path: &'a Path) -> Option<&'a Path> {
         let (path, mount) = self.find_mount(path)?;

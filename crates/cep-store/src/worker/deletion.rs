@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use super::error::StoreError;
 use crate::files::ignore_not_found;
@@ -64,11 +64,36 @@ fn is_in_lower_layer(output: &Path, state_directory: &Path) -> Result<bool, Stor
 
 pub(super) fn check_no_mount_point(path: &Path) -> Result<(), StoreError> {
     let directory = path.canonicalize().context("resolve", path)?;
-    match MountTable::read().find_mount_point_within(&directory) {
-        Some(mount_point) => Err(StoreError::MountPoint {
-            path: path.to_owned(),
-            mount_point: mount_point.to_owned(),
-        }),
-        None => Ok(()),
+    let table = MountTable::read();
+    let mount_point = match table.is_empty() {
+        true => search_mount_point(directory)?,
+        false => (table.find_mount_point_within(&directory)).map(Path::to_owned),
+    };
+    mount_point.map_or(Ok(()), |mount_point| {
+        let path = path.to_owned();
+        Err(StoreError::MountPoint { path, mount_point })
+    })
+}
+
+/// Returns a directory in the tree at the canonical `root` that is a mount point. It needs no `/proc`.
+fn search_mount_point(root: PathBuf) -> Result<Option<PathBuf>, StoreError> {
+    let mut directories = Vec::from_iter(root.is_dir().then_some(root));
+    while let Some(directory) = directories.pop() {
+        // No rename of `.` succeeds, but Linux first compares the mounts of both paths. A device
+        // number would miss a bind mount.
+        let source = directory.parent().unwrap_or(&directory).join(".");
+        let result = fs::rename(source, directory.join("."));
+        if result.is_err_and(|error| error.kind() == ErrorKind::CrossesDevices) {
+            return Ok(Some(directory));
+        }
+        let entries = ignore_not_found(fs::read_dir(&directory)).context("list", &directory)?;
+        for entry in entries.into_iter().flatten() {
+            let entry = entry.context("list", &directory)?;
+            let file_type = ignore_not_found(entry.file_type()).context("list", &directory)?;
+            if file_type.is_some_and(|it| it.is_dir()) {
+                directories.push(entry.path());
+            }
+        }
     }
+    Ok(None)
 }

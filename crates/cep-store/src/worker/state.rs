@@ -221,8 +221,8 @@ pub struct OutputLock {
     pub(super) has_index: bool,
     /// Whether the request may update an earlier output of its dataset.
     pub(super) is_update: bool,
-    /// Whether the user has asked for the whole version in the stored request.
-    pub(super) has_whole_version: bool,
+    /// Whether the request would reduce the output of a whole version to a part of one.
+    pub(super) is_reduction: bool,
     pub(super) uses_write_monitor: bool,
     pub(super) is_uncached: bool,
     pub(super) stored_request: Option<StoredRequest>,
@@ -277,7 +277,7 @@ impl OutputLock {
             has_trailing_slash: output.as_os_str().as_encoded_bytes().ends_with(b"/"),
             has_index: false,
             is_update: false,
-            has_whole_version: false,
+            is_reduction: false,
             uses_write_monitor: false,
             is_uncached: false,
             stored_request: None,
@@ -311,9 +311,9 @@ impl OutputLock {
         self
     }
 
-    /// Sets whether the stored request was spelled as the whole version, which no update reduces to a part.
-    pub fn with_whole_version(mut self, has_whole_version: bool) -> Self {
-        self.has_whole_version = has_whole_version;
+    /// Sets whether the request would reduce the output of a whole version to a part, which no update does.
+    pub fn with_reduction(mut self, is_reduction: bool) -> Self {
+        self.is_reduction = is_reduction;
         self
     }
 

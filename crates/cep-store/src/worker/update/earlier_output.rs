@@ -169,10 +169,7 @@ fn check_compatibility(
         "it is an output of another dataset, which --update does not replace"
     } else if is_other_directory(earlier, request) {
         "it is an output of another directory or file of the dataset, which --update does not replace"
-    } else if lock.has_whole_version
-        && earlier.form != OutputForm::Packed
-        && !request.is_whole_version()
-    {
+    } else if lock.is_reduction {
         "it is an output of a whole version, which --update does not replace by a part of one"
     } else {
         return lock.paths.check_output_deletable();
