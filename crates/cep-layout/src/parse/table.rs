@@ -3,6 +3,8 @@
 //! A row is skipped only if it cannot be a range: it is empty, a comment, or a title before the
 //! first range. Any other row that does not parse is an error, and so is one that could be misread.
 
+use std::collections::HashSet;
+
 use super::ParseError;
 use super::header::{Header, is_header, parse_commented_header};
 use super::rows::{
@@ -17,7 +19,7 @@ const SAMPLE_ROW_COUNT: usize = 64;
 #[derive(Debug, Default)]
 pub struct SelectionFile {
     pub patterns: Vec<NamedPattern>,
-    /// Skipped text that may name a file: the titles, and the notes of a first range without a
+    /// Skipped text that may name a file: the titles, and the notes of each range without a
     /// file. The caller must refuse one that is a path.
     pub titles: Vec<String>,
 }
@@ -86,6 +88,8 @@ struct Table {
     header: Option<Header>,
     /// The comments since the last range.
     comments: Vec<String>,
+    /// The notes that `file` has among its titles.
+    notes: HashSet<String>,
     file: SelectionFile,
 }
 
@@ -117,17 +121,11 @@ impl Table {
             self.comments.push(title.to_owned());
         } else {
             self.apply_comments(row)?;
-            if let Some(header) = self
-                .header
-                .as_ref()
-                .filter(|_| self.file.patterns.is_empty())
-            {
-                self.file.titles.extend(
-                    header
-                        .list_possible_paths(row)
-                        .into_iter()
-                        .map(str::to_owned),
-                );
+            for note in (self.header.iter()).flat_map(|header| header.list_possible_paths(row)) {
+                if !self.notes.contains(note) {
+                    self.notes.insert(note.to_owned());
+                    self.file.titles.push(note.to_owned());
+                }
             }
             let pattern = self
                 .header

@@ -234,6 +234,13 @@ fn error_value_of_a_spreadsheet_is_no_comment() {
 }
 
 #[test]
+fn each_distinct_note_of_any_row_is_returned() {
+    let file = "name,offset,length\n,0,1\nheader,1,1\nb.nc,2,1\nheader,3,1";
+    let titles = parse_selection_file(file.as_bytes()).unwrap().titles;
+    assert_eq!(titles, ["header", "b.nc"]);
+}
+
+#[test]
 fn skipped_text_that_may_be_a_path_is_returned() {
     for file in [
         "a.nc\n0,1",
