@@ -17,8 +17,7 @@ version on any definite error.
 A forked process has a new client, while its datasets have open files, which are not checked again. The new client therefore copies the bindings. It cannot
 wait for their lock, whose owner may not exist after the fork, so a fork during the few instructions of a lookup's check inherits none.
 
-A pickled file or dataset carries its digest. A pickled filesystem does not: its state is the key of fsspec's instance cache, so each new version would create
-another client in each dask worker. Files that fsspec's caches have whole are not checked either, since those caches must work without a cluster.
+A pickled file or dataset carries its digest. A pickled filesystem and fsspec's caches [got theirs later](bugs/fsspec-mixes-contents-after-restore.md).
 
 ## Dask names
 

@@ -2,11 +2,12 @@
 
 Each patched method ignores exceptions of any type, or every `ValueError`, so no choice of base
 classes can pass it. A patch changes only calls that reach cep. `test_failures_in_readers.py` fails
-if a release of fsspec no longer calls one. The caches also get a lock, and checks of their content.
+if a release of fsspec no longer calls one. The caches also get a lock, and checks of their content,
+and the pickle of a layer gets the digests.
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 from fsspec.implementations.cached import (
@@ -19,6 +20,7 @@ from fsspec.implementations.reference import LazyReferenceMapper, ReferenceFileS
 from fsspec.mapping import FSMap
 
 from cep._arguments import is_latest, split_url
+from cep._cache_digests import check_cache_digest, describe_outdated_cache
 from cep._fork import ProcessLock
 from cep.errors import InvalidRequestError, prevent_zarr_2_fill_values
 
@@ -39,7 +41,12 @@ def patch_fsspec() -> None:
     for name in ("load_cache", "save_cache", "close_and_update"):
         setattr(CachingFileSystem, name, _wrap_with_lock(getattr(CachingFileSystem, name)))
     CachingFileSystem._open = _wrap_block_cache_open(CachingFileSystem._open)
-    SimpleCacheFileSystem._check_file = _wrap_alias_check(SimpleCacheFileSystem._check_file)
+    for layer in (SimpleCacheFileSystem, CachingFileSystem):
+        layer._check_file = _wrap_cache_lookup(layer._check_file)
+    if original := vars(WholeFileCacheFileSystem).get("_check_file_async"):
+        WholeFileCacheFileSystem._check_file_async = _wrap_async_cache_lookup(original)
+    for layer in (CachingFileSystem, DirFileSystem, ReferenceFileSystem):
+        layer.__reduce__ = _wrap_reduce(layer.__reduce__)
     FSMap.getitems = _wrap_getitems(FSMap.getitems)
     if hasattr(LazyReferenceMapper, "_load_one_key"):
         LazyReferenceMapper._load_one_key = _wrap_lookup(LazyReferenceMapper._load_one_key)
@@ -101,27 +108,64 @@ def _wrap_block_cache_open(original: Callable[..., object]) -> Callable[..., obj
             key = self.fs.ukey(name)
             if cached and cached[0]["uid"] != key:
                 with prevent_zarr_2_fill_values():
-                    raise InvalidRequestError(
-                        f"the cache has blocks of other content of {name}; call its clear_cache"
-                    )
+                    raise describe_outdated_cache(name)
         with _CACHE_LOCK.get_lock():
             return original(self, path, *arguments, **options)
 
     return open_file
 
 
-def _wrap_alias_check(original: Callable[..., object]) -> Callable[..., object]:
+def _check_cached_version(cache: Any, path: str, is_cached: bool) -> None:
+    filesystem, url = cache.fs, cache._strip_protocol(path)
+    while isinstance(filesystem, CachingFileSystem | DirFileSystem):
+        url = filesystem._join(url) if isinstance(filesystem, DirFileSystem) else url
+        filesystem = filesystem.fs
+    if getattr(filesystem, "protocol", None) != "cep":
+        return
+    if is_latest(split_url(url)[0]):
+        # It raises an error that names the current version.
+        filesystem.ukey(url)
+    # With that option, fsspec itself replaces a file whose content has changed.
+    if not cache.check_files:
+        with prevent_zarr_2_fill_values():
+            check_cache_digest(filesystem.client, url, cache.storage, is_cached)
+
+
+def _wrap_cache_lookup(original: Callable[..., object]) -> Callable[..., object]:
     @functools.wraps(original)
     def check_file(self: Any, path: str) -> object:
-        filesystem, url = self.fs, path
-        while isinstance(filesystem, DirFileSystem):
-            filesystem, url = filesystem.fs, filesystem._join(url)
-        if _reads_cep(filesystem) and is_latest(split_url(url)[0]):
-            # It raises an error that names the current version.
-            filesystem.ukey(url)
-        return original(self, path)
+        entry = original(self, path)
+        _check_cached_version(self, path, bool(entry))
+        return entry
 
     return check_file
+
+
+def _wrap_async_cache_lookup(original: Callable[..., Awaitable[object]]) -> Callable[..., object]:
+    @functools.wraps(original)
+    async def check_file(self: Any, path: str) -> object:
+        entry = await original(self, path)
+        _check_cached_version(self, path, bool(entry))
+        return entry
+
+    return check_file
+
+
+def _wrap_reduce(original: Callable[..., Any]) -> Callable[..., object]:
+    """Pickles the filesystem below a layer, with its digests, in place of that one's options."""
+
+    @functools.wraps(original)
+    def reduce_layer(self: Any) -> object:
+        function, (layer_type, arguments, options), *rest = reduction = original(self)
+        if arguments or options.get("fs") is not None or not _reads_cep(self):
+            return reduction
+        if isinstance(self, ReferenceFileSystem):
+            options = {**options, "fs": self.fss}
+        else:
+            options = {**options, "fs": self.fs, "target_protocol": None}
+        return function, (layer_type, arguments, options), *rest
+
+    return reduce_layer
 
 
 def _wrap_cat(original: Callable[..., object]) -> Callable[..., object]:

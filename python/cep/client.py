@@ -2,7 +2,7 @@
 
 import hashlib
 import os
-from collections.abc import Generator, Iterable
+from collections.abc import Generator, Iterable, Mapping
 from datetime import datetime, timezone
 from os.path import expanduser
 from typing import NamedTuple, TypeVar
@@ -24,11 +24,14 @@ from cep._arguments import (
     split_url,
 )
 from cep._asyncio import log_warnings_during
-from cep._fork import CachedProperty
+from cep._fork import CachedProperty, ProcessLock
 from cep._iterator import BlockIterator
 from cep.errors import InvalidRequestError
 
 _Block = TypeVar("_Block")
+
+# Orders the creation of an unpickled client's binding and the digests that it is to get.
+_BINDING_LOCK = ProcessLock()
 
 
 class Publication(NamedTuple):
@@ -152,7 +155,7 @@ class Client:
         return _native.Client(config, (*self._peer_settings,), (*self._wait_limits,))
 
     def __getstate__(self) -> dict[str, object]:
-        return {name: value for name, value in vars(self).items() if name != "binding"}
+        return {**get_settings(self), "_digests": list_digests(self)}
 
     @CachedProperty
     def binding(self) -> _native.Client:
@@ -168,6 +171,10 @@ class Client:
                 failures.append(str(error))
                 continue
             if _compute_cluster_id(binding) == self._cluster_id:
+                with _BINDING_LOCK.get_lock():
+                    for version, digest in vars(self).get("_digests", {}).items():
+                        binding.bind_digest(version, digest)
+                    vars(self).setdefault("binding", binding)
                 return binding
             failures.append(f"{config} belongs to another cluster")
         raise InvalidRequestError(
@@ -369,6 +376,29 @@ def _build_query(
     if patterns is not None and not selection:
         raise InvalidRequestError("patterns is empty; pass None to select whole files")
     return version, [path] if path else [], selection
+
+
+def get_settings(client: Client) -> dict[str, object]:
+    """Returns the part of the pickled state of `client` that never changes."""
+    state = vars(client).copy()
+    return {name: value for name, value in state.items() if name not in ("binding", "_digests")}
+
+
+def list_digests(client: Client) -> dict[str, bytes]:
+    """Returns the digest to which `client` has bound each version. Needs no configuration."""
+    with _BINDING_LOCK.get_lock():
+        if "binding" in vars(client):
+            return client.binding.list_digests()
+        return dict(vars(client).get("_digests", {}))
+
+
+def bind_digests(client: Client, digests: Mapping[str, bytes]) -> bool:
+    """Returns False if `client` has bound a version to another digest. Needs no configuration."""
+    with _BINDING_LOCK.get_lock():
+        if "binding" in vars(client):
+            return all(client.binding.bind_digest(*item) for item in digests.items())
+        bound = vars(client).setdefault("_digests", {})
+        return all(bound.setdefault(name, digest) == digest for name, digest in digests.items())
 
 
 def get_cached_size(client: Client, url: str) -> int | None:

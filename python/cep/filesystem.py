@@ -25,7 +25,7 @@ from typing import Any, NoReturn, cast
 from fsspec.asyn import AsyncFileSystem, sync
 from fsspec.callbacks import DEFAULT_CALLBACK, Callback
 from fsspec.config import conf as fsspec_settings
-from fsspec.spec import AbstractFileSystem, make_instance
+from fsspec.spec import AbstractFileSystem
 
 from cep import _native
 from cep._arguments import (
@@ -42,7 +42,7 @@ from cep._file import CepFile, SmallReadCache
 from cep._fsspec_patches import omit_absent_files, patch_fsspec
 from cep._globs import check_brackets, match_path, normalize_pattern
 from cep._xarray_patches import bind_dask_names
-from cep.client import Client
+from cep.client import Client, bind_digests, get_settings, list_digests
 from cep.errors import (
     CepError,
     InvalidRequestError,
@@ -118,15 +118,16 @@ class CepFileSystem(AsyncFileSystem, metaclass=_ConfiguredType):
     def __reduce__(self) -> tuple[Any, ...]:
         # As an option, the client's state is part of the key of the instance cache, so all copies
         # in one process share their connections.
-        options = {**self.storage_options, "_client_state": self.client.__getstate__()}
-        return make_instance, (type(self), (), options)
+        options = {**self.storage_options, "_client_state": get_settings(self.client)}
+        options.pop("_digests_hash", None)
+        return _restore_filesystem, (type(self), options, list_digests(self.client))
 
     def __eq__(self, other: object) -> bool:
         """Ignores the key of the instance cache, in which an unpickled copy differs."""
         return (
             isinstance(other, type(self))
             and self.asynchronous == other.asynchronous
-            and self.client.__getstate__() == other.client.__getstate__()
+            and get_settings(self.client) == get_settings(other.client)
         )
 
     def __hash__(self) -> int:
@@ -465,6 +466,18 @@ def get_shared_filesystem(
     filesystem: CepFileSystem = _ConfiguredType.get_instance(
         CepFileSystem, **{"config": config, **(storage_options or {})}
     )
+    return filesystem
+
+
+def _restore_filesystem(
+    filesystem_type: type[CepFileSystem], options: dict[str, Any], digests: dict[str, bytes]
+) -> CepFileSystem:
+    """Returns the shared copy, or a separate one if that has bound a version to other content."""
+    filesystem = filesystem_type(**options)
+    if not bind_digests(filesystem.client, digests):
+        digests_hash = hashlib.sha256(repr(sorted(digests.items())).encode()).hexdigest()
+        filesystem = filesystem_type(**options, _digests_hash=digests_hash)
+        bind_digests(filesystem.client, digests)
     return filesystem
 
 

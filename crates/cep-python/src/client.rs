@@ -1,7 +1,9 @@
 //! The binding of [`cep_peer::Client`]. Each call returns an [`Operation`].
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use cep_peer::{
     Config, Destination, PeerOptions, PublicationSource, PublishOptions, Query, SealOptions,
@@ -227,6 +229,44 @@ impl Client {
         Ok(Operation::new(async move {
             client.get_digest(&version, &path).await
         }))
+    }
+
+    /// Looks `path` up, which binds `version` to its digest. The result is whether it was found in time.
+    fn find_path(
+        &self,
+        py: Python<'_>,
+        version: &str,
+        path: String,
+        timeout: Duration,
+    ) -> PyResult<Operation> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(Operation::new(async move {
+            let result = tokio::time::timeout(timeout, client.stat_cached(&version, &path)).await;
+            Ok(matches!(result, Ok(Ok(_))))
+        }))
+    }
+
+    fn get_bound_digest(&self, py: Python<'_>, version: &str) -> PyResult<Option<[u8; 32]>> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(client.get_scheduler().get_bound_digest(&version))
+    }
+
+    /// Returns the digest to which each version is bound. An unused client starts no thread for that.
+    fn list_digests(&self, py: Python<'_>) -> PyResult<BTreeMap<String, [u8; 32]>> {
+        if (self.client.lock().unwrap_or_else(PoisonError::into_inner)).is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let digests = self.get_client(py)?.get_scheduler().list_bound_digests();
+        Ok(digests
+            .into_iter()
+            .map(|(name, digest)| (name.to_string(), digest))
+            .collect())
+    }
+
+    /// Returns `false` if `version` is bound to another digest.
+    fn bind_digest(&self, py: Python<'_>, version: &str, digest: [u8; 32]) -> PyResult<bool> {
+        let (client, version) = (self.get_client(py)?, parse_version(version)?);
+        Ok(client.get_scheduler().bind_name(version, digest))
     }
 
     fn get_content_key(&self, py: Python<'_>, version: &str, path: String) -> PyResult<Operation> {

@@ -23,6 +23,11 @@ impl<T> ProcessLocal<T> {
         Self(Some((std::process::id(), value)))
     }
 
+    /// Returns whether neither this process nor its parent has created a value.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
     pub fn get(&self) -> Option<&T> {
         let (process_id, value) = self.0.as_ref()?;
         (*process_id == std::process::id()).then_some(value)

@@ -167,8 +167,20 @@ impl SchedulerClient {
     /// Makes this client and its clones refuse the name of `version` if it ever has another digest,
     /// as it can after the catalog was restored from a backup. The first digest of a name stays.
     pub fn bind_digest(&self, version: &VersionInfo) {
-        let mut digests = self.bound_digests.lock();
-        (digests.entry(version.name.clone())).or_insert(version.digest);
+        self.bind_name(version.name.clone(), version.digest);
+    }
+
+    /// Like [`Self::bind_digest`]. Returns `false` if `name` is bound to another digest.
+    pub fn bind_name(&self, name: VersionName, digest: Hash) -> bool {
+        *self.bound_digests.lock().entry(name).or_insert(digest) == digest
+    }
+
+    pub fn get_bound_digest(&self, name: &VersionName) -> Option<Hash> {
+        self.bound_digests.lock().get(name).copied()
+    }
+
+    pub fn list_bound_digests(&self) -> HashMap<VersionName, Hash> {
+        self.bound_digests.lock().clone()
     }
 
     /// Returns the latest epoch that this client has seen. A later one may have lost sealed versions.
