@@ -37,12 +37,28 @@ Entries of format 5 do not fill that table, so its content does not depend on wh
 `ncks` and `cdo` take their input only as an argument, so any URL is public on the host. Moving the secret to a `.netrc` would have needed a file for each
 library. The gateway instead asks the kernel for the owner of the client's socket, and the URL has a token that is valid only for its own user.
 
-## Open: `rclone --checksum`
+## `rclone --checksum`
 
 rclone compares MD5 hashes, and only lengths if a server has none. cep stores none, and cannot derive one from its own hashes. rclone reads an MD5 from the
-reply to the same `HEAD` with which it asks for the time, so the gateway would have to read every file whole for each sync, even one without `--checksum`. An ETag
-that only looks like an MD5 would fail rclone's check of every download. Neither was built. The manual says not to use that option, and
-`rclone_checksum_sync_skips_changed_file.py` is expected to fail.
+reply to the same `HEAD` with which it asks for the time.
+
+| Option | Result |
+|---|---|
+| An entity tag in listings that only looks like an MD5 | Not built. Each sync would copy everything, and `rclone check` and `md5sum` would give wrong answers |
+| A hash only for small files | Not built. Large files would still be skipped |
+| Read the file for each `HEAD` of rclone | Chosen. The hash is cached, and a repeated request continues an unfinished one, so rclone's timeout loses no work |
+
+The cost, for 305 files with 257 MiB and a new gateway for each command, in single runs on a loaded machine with a development build:
+
+| Command | Before | After |
+|---|---|---|
+| `lsl` | 0.6 s, 1 MiB | 4.1 s, 257 MiB |
+| `cat --count 10` of a file of 64 MiB | 0.3 s, 0 MiB | 0.9 s, 64 MiB |
+| `sync` of an unchanged copy | 0.5 s, 1 MiB | 2.6 s, 258 MiB |
+| `lsl` or that `sync` with `--use-server-modtime` | 0.2 to 0.4 s, 0 MiB | 0.2 to 0.3 s, 0 MiB |
+| The first `sync`, and that of the next version | 2.1 to 2.8 s, 258 MiB | 1.6 to 2.2 s, 258 MiB |
+
+The test is `rclone_checksum_sync_skips_changed_file.py`.
 
 ## Open: GDAL before 3.7 with a NetCDF file
 

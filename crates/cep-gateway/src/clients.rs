@@ -1,4 +1,4 @@
-//! Recognizes the clients that would take an error response for data.
+//! Recognizes the clients that would take an error response for data, or a missing hash for a match.
 
 use hyper::Method;
 use hyper::header::{ACCEPT, RANGE, USER_AGENT};
@@ -28,4 +28,11 @@ pub fn may_take_error_for_absence(request: &Request) -> bool {
         .is_some_and(|(_, extension)| NETCDF_EXTENSIONS.contains(&&*extension.to_lowercase()));
     get_header(request, USER_AGENT).is_some_and(|agent| agent.starts_with("GDAL/"))
         || (is_from_plain_libcurl(request) && !has_netcdf_extension)
+}
+
+/// Returns whether the S3 `request` may be the one with which `rclone --checksum` asks for a hash. Without a
+/// hash, rclone takes files of equal length for equal. It asks for a modification time in the same way.
+pub fn may_need_md5(request: &Request) -> bool {
+    request.method == Method::HEAD
+        && get_header(request, USER_AGENT).is_some_and(|agent| agent.starts_with("rclone/"))
 }

@@ -2,39 +2,40 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use cep_vfs::Namespace;
+use cep_vfs::{Error, Namespace};
 use hyper::StatusCode;
 use hyper::header::{HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use rustix::io::Errno;
 
 use crate::clients::{may_ignore_status, may_take_error_for_absence};
 use crate::object::ObjectReader;
 use crate::peer_user::find_client_user;
 use crate::response::{Rejection, Request, Response, truncate_body};
+use crate::retry::wait_before_retry;
 use crate::{Secret, http, s3};
-
-/// The delay before a request that must not fail is executed again.
-const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct Connection {
     objects: ObjectReader,
+    hashes: Arc<s3::Md5Cache>,
     secret: Secret,
     local_token: Secret,
     client: SocketAddr,
     server: SocketAddr,
-    is_own_user: OnceLock<Result<bool, String>>,
+    is_own_user: OnceLock<bool>,
 }
 
 impl Connection {
     pub fn new(
         namespace: Arc<Namespace>,
+        hashes: Arc<s3::Md5Cache>,
         secret: Secret,
         client: SocketAddr,
         server: SocketAddr,
     ) -> Self {
         Self {
             objects: ObjectReader::new(namespace),
+            hashes,
             local_token: secret.derive_local_token(),
             secret,
             client,
@@ -47,7 +48,8 @@ impl Connection {
         let path = request.uri.path().strip_prefix('/').unwrap_or_default();
         let (first_component, rest) = path.split_at(path.find('/').unwrap_or(path.len()));
         let result = if self.local_token.matches(first_component) {
-            self.check_user().map(|()| Some(rest))
+            let result = retry_for_gdal(request, rest, || async { self.check_user() }).await;
+            result.map(|()| Some(rest))
         } else if self.secret.matches(first_component) {
             Ok(Some(rest))
         } else {
@@ -68,40 +70,38 @@ impl Connection {
 
     /// Answers an authenticated HTTP request for `http_path`, or else an S3 request.
     async fn execute_request(&self, request: &Request, http_path: Option<&str>) -> Response {
-        loop {
-            let result = match http_path {
+        let attempt = || async {
+            match http_path {
                 Some(path) => http::handle_request(&self.objects, request, path).await,
-                None => s3::handle_request(&self.objects, request).await,
-            };
-            match result {
-                Ok(response) => return response,
-                Err(rejection)
-                    if rejection.is_temporary() && may_take_error_for_absence(request) =>
-                {
-                    tracing::warn!(
-                        "a request for {:?} from {} waits, because GDAL would take an error for an absent file: {rejection}",
-                        http_path.unwrap_or(request.uri.path()),
-                        self.client,
-                    );
-                    tokio::time::sleep(RETRY_DELAY).await;
-                }
-                Err(rejection) if http_path.is_some() => return rejection.format_as_text(),
-                Err(rejection) => return rejection.format_as_xml(),
+                None => s3::handle_request(&self.objects, &self.hashes, request).await,
             }
+        };
+        match retry_for_gdal(request, http_path.unwrap_or(request.uri.path()), attempt).await {
+            Ok(response) => response,
+            Err(rejection) if http_path.is_some() => rejection.format_as_text(),
+            Err(rejection) => rejection.format_as_xml(),
         }
     }
 
     /// Fails unless the client is a process of this process's user, on this host.
     fn check_user(&self) -> Result<(), Rejection> {
-        let is_own_user = self.is_own_user.get_or_init(|| {
-            let user =
-                find_client_user(self.client, self.server).map_err(|error| error.to_string())?;
-            Ok(user == Some(rustix::process::geteuid().as_raw()))
+        let is_own_user = self.is_own_user.get().copied().map(Ok).unwrap_or_else(|| {
+            let own_user = rustix::process::geteuid().as_raw();
+            let user = find_client_user(self.client, self.server);
+            user.map(|user| *self.is_own_user.get_or_init(|| user == Some(own_user)))
         });
         let cause = match is_own_user {
             Ok(true) => return Ok(()),
             Ok(false) => "this URL is valid only for the gateway's user on its host".to_owned(),
-            Err(error) => format!("cannot find the user of this connection: {error}"),
+            Err(error) => {
+                let cause = format!("cannot find the user of this connection: {error}");
+                if let Some(Errno::MFILE | Errno::NFILE | Errno::NOBUFS | Errno::NOMEM) =
+                    Errno::from_io_error(&error)
+                {
+                    return Err(Error::unavailable(cause).into());
+                }
+                cause
+            }
         };
         let message = format_args!("{cause}; use S3_ENDPOINT/SECRET as the URL");
         Err(Rejection::new(
@@ -109,5 +109,21 @@ impl Connection {
             "AccessDenied",
             message,
         ))
+    }
+}
+
+/// Repeats `attempt` while it fails temporarily, if the `request` for `path` may be from GDAL.
+async fn retry_for_gdal<T, A: Future<Output = Result<T, Rejection>>>(
+    request: &Request,
+    path: &str,
+    attempt: impl Fn() -> A,
+) -> Result<T, Rejection> {
+    loop {
+        match attempt().await {
+            Err(rejection) if rejection.is_temporary() && may_take_error_for_absence(request) => {
+                wait_before_retry(path, rejection).await;
+            }
+            result => return result,
+        }
     }
 }

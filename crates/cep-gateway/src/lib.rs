@@ -10,6 +10,7 @@ mod object;
 mod peer_user;
 mod ranges;
 mod response;
+mod retry;
 mod s3;
 mod secret;
 mod server;

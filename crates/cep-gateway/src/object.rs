@@ -13,14 +13,16 @@ use hyper::header::{
 use hyper::{Method, StatusCode};
 use parking_lot::Mutex;
 
+use crate::clients::may_take_error_for_absence;
 use crate::ranges::parse_ranges;
 use crate::response::{
     Body, Rejection, Request, Response, build_response, get_header, set_header, stream_body,
 };
+use crate::retry::wait_before_retry;
 
 const FILE_TYPE: &str = "application/octet-stream";
 /// The limit of one read. The first is complete before the response starts.
-const READ_BYTES: u64 = 1 << 20;
+pub const READ_BYTES: u64 = 1 << 20;
 /// The limit of the concurrent reads of a response with several ranges. Together they have at most
 /// [`READ_BYTES`], since their results stay in memory until the client takes them.
 const MAX_CONCURRENT_READ_COUNT: u64 = 8;
@@ -56,7 +58,11 @@ impl ObjectReader {
         }
     }
 
-    fn open_file(&self, version: &Arc<Version>, entry: &PathEntry) -> Result<Arc<OpenFile>, Error> {
+    pub fn open_file(
+        &self,
+        version: &Arc<Version>,
+        entry: &PathEntry,
+    ) -> Result<Arc<OpenFile>, Error> {
         let mut last_file = self.last_file.lock();
         if let Some((id, file)) = &*last_file
             && (*id, Some(file.length())) == (entry.files.start, entry.length)
@@ -119,7 +125,8 @@ impl ObjectReader {
             .ok_or_else(|| Rejection::invalid("the ranges have 2^63 bytes or more"))?;
         set_header(&mut response, CONTENT_LENGTH, content_length);
         if request.method == Method::GET {
-            *response.body_mut() = start_body(read_parts(file, parts)).await?;
+            let reads = read_parts(file, parts, may_take_error_for_absence(request));
+            *response.body_mut() = start_body(reads).await?;
         }
         Ok(response)
     }
@@ -174,10 +181,11 @@ fn describe_ranges(response: &mut Response, ranges: Vec<Range<u64>>, length: u64
     parts.chain([Part { header, range }]).collect()
 }
 
-/// Yields the blocks of each read of `parts`, in order.
+/// Yields the blocks of each read of `parts`, in order. With `is_retried`, no read fails.
 fn read_parts(
     file: Arc<OpenFile>,
     parts: Vec<Part>,
+    is_retried: bool,
 ) -> impl Stream<Item = Result<Vec<Bytes>, Error>> + Send + 'static {
     let lengths = parts.iter().map(|part| part.range.end - part.range.start);
     let max_length = lengths.fold(1, u64::max);
@@ -194,13 +202,17 @@ fn read_parts(
                     start + index * READ_BYTES,
                 );
                 async move {
-                    let mut blocks = match read_count {
-                        1 => file.read(start..end).await?,
-                        _ => {
-                            file.read_toward(offset..end.min(offset + READ_BYTES), end)
-                                .await?
-                        }
+                    let range = offset..end.min(offset + READ_BYTES);
+                    let mut result = match read_count {
+                        1 => file.read(range.clone()).await,
+                        _ => file.read_toward(range.clone(), end).await,
                     };
+                    while is_retried && let Err(error) = result {
+                        let path = format!("{}/{}", file.version().name(), file.path());
+                        wait_before_retry(&path, error).await;
+                        result = file.retry_read(range.clone()).await;
+                    }
+                    let mut blocks = result?;
                     blocks.splice(..0, (!header.is_empty()).then_some(header));
                     Ok(blocks)
                 }

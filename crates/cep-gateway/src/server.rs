@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::Secret;
 use crate::connection::Connection;
+use crate::s3::Md5Cache;
 
 /// Further connections wait in the listen queue. Each can hold a few MiB of a response.
 const MAX_CONNECTION_COUNT: u64 = 4096;
@@ -69,14 +70,15 @@ pub async fn serve(
     // Half of the descriptors remain for the holders and the schedulers.
     let connection_count = MAX_CONNECTION_COUNT.min(cep_transport::get_descriptor_limit() / 2);
     let slots = Arc::new(Semaphore::new(connection_count as usize));
-    let namespace = Arc::new(namespace);
+    let (namespace, hashes) = (Arc::new(namespace), Arc::new(Md5Cache::default()));
     loop {
         let slot = slots.clone().acquire_owned().await;
         match listener.accept().await {
             Ok((socket, peer)) => {
                 let (namespace, secret, tls) = (namespace.clone(), secret.clone(), tls.clone());
+                let hashes = hashes.clone();
                 tokio::spawn(async move {
-                    if let Err(error) = serve_socket(namespace, secret, socket, tls).await {
+                    if let Err(error) = serve_socket(namespace, hashes, secret, socket, tls).await {
                         tracing::debug!("the connection from {peer} has failed: {error}");
                     }
                     drop(slot);
@@ -94,13 +96,15 @@ pub async fn serve(
 /// socket is reset if a body fails, and also if this process ends.
 async fn serve_socket(
     namespace: Arc<Namespace>,
+    hashes: Arc<Md5Cache>,
     secret: Secret,
     mut socket: TcpStream,
     tls: Option<TlsAcceptor>,
 ) -> io::Result<()> {
     socket.set_nodelay(true)?;
     set_socket_linger(&socket, Some(Duration::ZERO))?;
-    let connection = Connection::new(namespace, secret, socket.peer_addr()?, socket.local_addr()?);
+    let (client, server) = (socket.peer_addr()?, socket.local_addr()?);
+    let connection = Connection::new(namespace, hashes, secret, client, server);
     let result = match tls {
         Some(tls) => {
             serve_requests(

@@ -1,22 +1,29 @@
 //! The read-only S3 API, with path-style URLs: one bucket whose keys are `NAME@VERSION/path`.
 
 mod listing;
+mod md5_cache;
 pub mod query;
 pub mod signature;
 
 use std::time::SystemTime;
 
 use cep_vfs::Error;
+use hyper::header::HeaderName;
 use hyper::{Method, StatusCode};
 
 use crate::Secret;
+use crate::clients::may_need_md5;
 use crate::object::ObjectReader;
 use crate::response::{
-    Rejection, Request, Response, build_xml_response, check_method, decode_path,
+    Rejection, Request, Response, build_xml_response, check_method, decode_path, set_header,
 };
 use listing::{BUCKET, XML_NAMESPACE};
+pub use md5_cache::Md5Cache;
 use query::Query;
 pub use signature::ACCESS_KEY_ID;
+
+/// Where rclone looks for the hash of an object whose entity tag is none.
+const MD5_HEADER: HeaderName = HeaderName::from_static("x-amz-meta-md5chksum");
 
 /// Fails unless `request` is signed with `secret`.
 pub fn authenticate_request(request: &Request, secret: &Secret) -> Result<(), Rejection> {
@@ -29,6 +36,7 @@ fn parse_query(request: &Request) -> Query {
 
 pub async fn handle_request(
     objects: &ObjectReader,
+    hashes: &Md5Cache,
     request: &Request,
 ) -> Result<Response, Rejection> {
     let query = parse_query(request);
@@ -56,7 +64,13 @@ pub async fn handle_request(
                     Error::absent(format_args!("{key:?} is a prefix, and not an object")).into(),
                 );
             }
-            return objects.send_file(request, &version, &entry).await;
+            let mut response = objects.send_file(request, &version, &entry).await?;
+            if may_need_md5(request) {
+                let file = objects.open_file(&version, &entry)?;
+                let hash = hashes.compute_hash(entry.files.start, &file).await?;
+                set_header(&mut response, MD5_HEADER, hash);
+            }
+            return Ok(response);
         }
         (bucket, _) => {
             let message = format_args!(
