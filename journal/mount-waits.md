@@ -49,15 +49,18 @@ The kernel sends one lookup of a new name at a time, and further processes wait 
 2 s the mount answers with an uncached symbolic link to the same name. The kernel follows it, revalidates the name, and every process then waits in a request
 of its own. `lstat` gets `ESTALE`, which makes the kernel start again. A directory as the substitute would always need that one `ESTALE`, and
 break `O_PATH`. A link shows in `readlink`, in `statx` with `AT_STATX_DONT_SYNC` and in an open with `O_NOFOLLOW`, so the mount leaves such a call in its
-lookup if it can see the call. That needs the right to trace the thread. Without it these three calls still meet the link:
+lookup if it can see the call. That needs the right to trace the thread. Without it, the options were:
 
 | Option | Why not |
 |---|---|
 | `ESTALE` for `READLINK` | A path walk sends the same request, and the kernel repeats a call only once. With two slow components an `open` would fail, which GDAL takes for absence. The other two calls send no request |
-| No link for an unknown call | Every further process would wait uninterruptibly for the whole outage, which is bug 181 without its limit of 20 s |
-| The link only after 22 s | The further processes could not be killed until then, and their first report would come after 42 s |
+| No link for an unknown call | Built. Killed processes did not end with the first waiter: a living one took over its lookup, and blocked them again |
+| The link only after 22 s | The further processes could not be killed until then, and longer outages would show the link |
+| A lookup by the mount itself takes the link | The reader's only `ESTALE` races with it, and a killed mount would wait for its own request |
 
-These were reasoned from the kernel's behavior, and not built.
+The last two and the first were reasoned from the kernel's behavior, and not built. An unknown call now gets the link only when it is needed: two scans of `/proc`, 1 s
+apart, find the same thread in an uninterruptible wait with a signal that should end it. A queued process thus ends about 2 s after its signal. The reports do not name
+it before. A hidden reader always gets the link, since the threads behind it are hidden too.
 
 Five processes got `EIO` after 20 to 100 s before, and all within 23 s now.
 
@@ -72,8 +75,8 @@ These cannot wait.
   local chunks with zeros. Neither the path nor the process alone is a sufficient test: rsync copies real chunks and their metadata, and a Python process with
   numcodecs may call `numpy.fromfile` on `20240102`. So both must fit. The path is below a directory that ends in `.zarr` or whose Zarr metadata the mount has
   opened, and the process maps numcodecs or libgdal. numcodecs earns only the `stat`, since zarr-python 2 reports a failed `open`. All else gets `EIO`.
-  The cost is that a hidden zarr-python 2 or GDAL reads fill values after a removal, as it did before the substitutes. A process with libgdal that opens a chunk
-  by other means still gets the error only from `read`.
+  The cost is that a hidden zarr-python 2 or GDAL reads fill values after a removal, as it did before the substitutes. In a process with libgdal, Python's own `open`
+  [fails at its `fstat`](bugs/numpy-beside-gdal-reads-removed-chunk.md).
 - **gfortran, CDO and GDAL's ENVI driver** ignore every error, so the mount ends them. Ending every reader would turn a Python `OSError` into a dead
   interpreter. The loaded libraries are no criterion either, since NumPy can load libgfortran. The mount looks for three imported functions in the executable.
   This is a list, and other programs that ignore errors are not on it.

@@ -15,5 +15,7 @@ A handshake now answers no pull of another connection. With both changes, the la
 
 **Open.** In one full run of the fault scripts, none of the six tasks reported or received a byte within 70 s. That they all failed suggests a shared cause: the scheduler, the
 holders or the machine. The script kept no events, and now prints them. It did not recur in 98 further runs, up to 26 at a time, and the kernel's neighbor table had not overflowed.
+Two shared causes were then injected after the acknowledgements, once each. With the file system of all servers, outputs and logs frozen, the reports came after 20 to 23 s.
+With the only scheduler paused, they came after 20 to 28 s. No product code calls `sync`, so a frozen file system of another script cannot block it.
 
 **Tests.** `reports/agent_doubles_detection_of_path_fault.py`, also with `CONTROL=1`, and `unanswered_pull_causes_one_test_of_each_other_replica`.

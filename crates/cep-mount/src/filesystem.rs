@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::sleep;
 
 use crate::MountOptions;
+use crate::blocked_threads::BlockedThreads;
 use crate::inodes::{Inode, InodeTable, build_attributes};
 use crate::invalidator::Invalidator;
 use crate::open_files::{OpenFiles, OpenHandle};
@@ -52,6 +53,7 @@ pub struct Filesystem {
     pub files: OpenFiles,
     pub waits: Waits,
     pub invalidator: Invalidator,
+    blocked_threads: BlockedThreads,
     unchecked_readers: UncheckedReaders,
     zarr_directories: ZarrDirectories,
     next_handle: AtomicU64,
@@ -80,6 +82,7 @@ impl Filesystem {
             substitutes: SubstituteTable::default(),
             files: OpenFiles::default(),
             invalidator: Invalidator::default(),
+            blocked_threads: BlockedThreads::default(),
             unchecked_readers: UncheckedReaders::default(),
             zarr_directories: ZarrDirectories::default(),
             next_handle: AtomicU64::default(),
@@ -211,10 +214,6 @@ impl Filesystem {
             };
             Ok(Inode { version, entry })
         };
-        let wait_for_link = async {
-            sleep(EXCLUSIVE_LOOKUP_TIMEOUT).await;
-            !self.substitutes.has_link(&path) && !is_refusing_links(request.thread_id)
-        };
         tokio::select! {
             biased;
             result = self.wait_for_leader(request, &path, attempt) => match (result, &version) {
@@ -223,9 +222,27 @@ impl Filesystem {
                 }
                 (result, _) => record_inode(result?, true),
             },
-            true = wait_for_link => {
+            true = self.wait_for_link(request.thread_id, &path) => {
                 let (kind, path) = (SubstituteKind::Link, path.as_str().into());
                 record_substitute(Substitute { kind, path })
+            }
+        }
+    }
+
+    /// Returns `true` once the lookup of `path` by `thread_id` should get a link, or `false` if it never should.
+    async fn wait_for_link(&self, thread_id: u32, path: &str) -> bool {
+        sleep(EXCLUSIVE_LOOKUP_TIMEOUT).await;
+        if self.substitutes.has_link(path) {
+            return false;
+        }
+        match is_refusing_links(thread_id) {
+            Some(is_refusing) => !is_refusing,
+            // The threads behind a hidden one are probably hidden too.
+            None if is_thread_hidden(thread_id) => true,
+            // An unknown call may show the link, so it gets one only if another thread cannot end.
+            None => {
+                Box::pin(self.blocked_threads.wait_for_thread()).await;
+                true
             }
         }
     }
@@ -247,16 +264,22 @@ impl Filesystem {
         }
     }
 
-    /// Succeeds for a file. For a link, the repeated lookup waits.
+    /// Succeeds for a file, except for `fstat`. For a link, the repeated lookup waits.
     async fn check_substitute(&self, call: Call, substitute: &Substitute) -> Result<(), Errno> {
         match substitute.kind {
             SubstituteKind::Link => Err(Errno::ESTALE),
             SubstituteKind::Directory(_) => Err(self.refuse_path(call, &substitute.path).await),
             SubstituteKind::File => {
-                if let Call::Stat(thread_id) | Call::Open(thread_id) = call {
+                let (Call::Stat(thread_id) | Call::Open(thread_id)) = call else {
+                    return Ok(());
+                };
+                let has_path =
                     (self.substitutes).end_chunk_retry(thread_id, substitute.path.clone());
+                match call {
+                    // Python's `open` calls `fstat`, and reports only this error of it. GDAL ignores it.
+                    Call::Stat(_) if !has_path => Err(Errno::EBADF),
+                    _ => Ok(()),
                 }
-                Ok(())
             }
         }
     }

@@ -1,6 +1,7 @@
 //! A read-only FUSE file system over a [`Namespace`]. See `journal/mount-and-gateway.md`.
 
 mod adapter;
+mod blocked_threads;
 mod filesystem;
 mod inodes;
 mod invalidator;

@@ -70,10 +70,11 @@ fn split_system_call(line: &str) -> Option<(libc::c_long, Vec<u64>)> {
     Some((number, fields.map_while(parse).collect()))
 }
 
-/// Returns whether the sleeping thread `thread_id` is seen in a call that would show a link to its program.
-pub fn is_refusing_links(thread_id: u32) -> bool {
+/// Returns whether the sleeping thread `thread_id` is in a call that would show a link to its program, or
+/// `None` if this process may not trace it.
+pub fn is_refusing_links(thread_id: u32) -> Option<bool> {
     let call = read_thread_file(thread_id, "syscall").and_then(|line| split_system_call(&line));
-    call.is_some_and(|(number, arguments)| match (number, &arguments[..]) {
+    call.map(|(number, arguments)| match (number, &arguments[..]) {
         (libc::SYS_openat, [_, _, flags, ..]) => flags & libc::O_NOFOLLOW as u64 != 0,
         // It sends no request that could fail with `ESTALE`.
         (libc::SYS_statx, [_, _, flags, ..]) => flags & libc::AT_STATX_DONT_SYNC as u64 != 0,

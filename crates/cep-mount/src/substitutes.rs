@@ -103,8 +103,9 @@ impl SubstituteTable {
         (self.0.lock().retried_chunks).insert((thread_id, path.into()), Instant::now());
     }
 
-    pub fn end_chunk_retry(&self, thread_id: u32, path: Arc<str>) {
-        self.0.lock().retried_chunks.remove(&(thread_id, path));
+    /// Returns whether `thread_id` was looking `path` up again.
+    pub fn end_chunk_retry(&self, thread_id: u32, path: Arc<str>) -> bool {
+        (self.0.lock().retried_chunks.remove(&(thread_id, path))).is_some()
     }
 
     pub fn remove_expired_retries(&self) {
