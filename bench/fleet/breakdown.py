@@ -31,6 +31,11 @@ def format_percentiles(values: list[float], *percents: float) -> str:
     return " / ".join(f"{compute_percentile(values, p) or 0:.2f}" for p in percents)
 
 
+def format_counts(counts: list[dict[str, int]]) -> str:
+    total = sum(map(Counter, counts), Counter[str]())
+    return ", ".join(f"{name} {count}" for name, count in total.most_common(8)) or "none"
+
+
 def list_times(host: Record, phase: str) -> list[float]:
     """A task that has not finished the phase counts as infinitely late."""
     times_s = (task[PHASES.index(phase)] for task in host["tasks"])
@@ -38,7 +43,7 @@ def list_times(host: Record, phase: str) -> list[float]:
 
 
 def get_end_time(host: Record) -> float:
-    return max(list_times(host, "complete"))
+    return max(list_times(host, "ended"))
 
 
 def compute_limits(hosts: list[Record]) -> dict[str, float]:
@@ -48,8 +53,8 @@ def compute_limits(hosts: list[Record]) -> dict[str, float]:
     def get_cost(cost_key: str, bytes_key: str) -> float:
         return float(median(c[cost_key] / max(c[bytes_key], 1) for c in controls))
 
-    distinct_bytes = max(control["distinct_bytes"] for control in controls)
-    output_bytes = max(control["output_bytes"] for control in controls)
+    distinct_bytes = max(host["distinct_bytes"] for host in hosts)
+    output_bytes = max(host["output_bytes"] for host in hosts)
     cpu_s = distinct_bytes * (get_cost("tcp_cpu_s", "tcp_bytes") + CRYPTOGRAPHY_S_PER_BYTE)
     cpu_s += output_bytes * get_cost("write_cpu_s", "output_bytes")
     return {
@@ -79,10 +84,10 @@ def sum_link_bytes(machine: Record, direction: int) -> float:
 
 def describe_hosts(hosts: list[Record]) -> str:
     controls = [host["calibration"] for host in hosts]
-    copies = [sum_link_bytes(h, 0) / h["calibration"]["distinct_bytes"] for h in hosts]
+    copies = [sum_link_bytes(h, 0) / h["distinct_bytes"] for h in hosts]
     stolen_s = [sum(s[1][CPU_STATES.index("stolen")] for s in h["samples"]) for h in hosts]
     return (
-        f"{mean(c['distinct_bytes'] for c in controls) / 1e9:.2f} GB distinct;"
+        f"{mean(h['distinct_bytes'] for h in hosts) / 1e9:.2f} GB distinct;"
         f" {mean(copies):.2f} link copies;"
         f" {mean(sum_link_bytes(host, 1) for host in hosts) / 1e9:.2f} GB sent;"
         f" plain TCP {mean(c['tcp_bytes'] / c['tcp_s'] for c in controls) / 1e6:.0f} MB/s;"
@@ -102,14 +107,20 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
     holders, schedulers = ([m for m in machines if m["role"] == r] for r in ("holder", "scheduler"))
     limits, end_times_s = compute_limits(hosts), list(map(get_end_time, hosts))
     bulk_end_s = compute_percentile(end_times_s, 90) or math.inf
-    waits_s = [time_s for host in hosts for time_s in list_times(host, "complete")]
-    small_reads_s = [x or math.inf for host in hosts for x in host["small_reads_s"]]
-    events = sum((Counter(host["events"]) for host in hosts), Counter[str]())
+    waits_s = [time_s for host in hosts for time_s in list_times(host, "ended")]
+    small_reads = [read for host in hosts for read in host["small_reads"]]
+    small_reads_s = [s if outcome == "correct" else math.inf for _, s, outcome in small_reads]
+    holder_gb = [sum_link_bytes(holder, 1) / 1e9 for holder in holders]
+    host_gb = sum(sum_link_bytes(host, 1) for host in hosts) / 1e9
+    statuses = schedulers[0]["statuses"]
     return {
         "Hosts, tasks, holders": f"{len(hosts)}, {len(waits_s)}, {len(holders)}",
         "Limits, s": ", ".join(f"{name} {value:.1f}" for name, value in limits.items()),
         "Makespan, s; over the limit": (
             f"{end_times_s[-1]:.1f}; {end_times_s[-1] / max(limits.values()):.2f}"
+        ),
+        "The median host, s; over the limit": (
+            f"{median(end_times_s):.1f}; {median(end_times_s) / max(limits.values()):.2f}"
         ),
         **{
             f"Hosts with all tasks past `{phase}`, s: 50% / 90% / last": format_percentiles(
@@ -119,6 +130,15 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
         },
         "One task, s: p50 / p99": format_percentiles(waits_s, 50, 99),
         "One small read, s: p50 / p99": format_percentiles(small_reads_s, 50, 99),
+        "Small reads": format_counts([Counter(outcome for *_, outcome in small_reads)]),
+        "Sent by holders; by hosts, GB": f"{sum(holder_gb):.0f}; {host_gb:.0f}",
+        "By the busiest holder; by the median one, GB; their ratio": (
+            f"{max(holder_gb):.1f}; {median(holder_gb):.1f}; {max(holder_gb) / median(holder_gb):.2f}"
+        ),
+        "CPU s of the median host; of its agent": (
+            f"{median(sum(sum(s[1][:2]) for s in h['samples']) for h in hosts) / TICKS_PER_S:.1f}; "
+            f"{median(sum(s[4] for s in h['samples']) for h in hosts) / TICKS_PER_S:.1f}"
+        ),
         "Hosts' cores up to the 90%": format_time_shares(hosts, bulk_end_s),
         "Holders' cores up to the 90%": format_time_shares(holders, bulk_end_s),
         "Each scheduler, and its busiest thread": "; ".join(
@@ -127,7 +147,18 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
         "All hosts": describe_hosts(hosts),
         "The last 3%": describe_hosts(hosts[-math.ceil(len(hosts) * 0.03) :]),
         "Their cores": format_time_shares(hosts[-math.ceil(len(hosts) * 0.03) :], end_times_s[-1]),
-        "Events": ", ".join(f"{name} {count}" for name, count in events.most_common()),
+        "Events": format_counts([host["events"] for host in hosts]),
+        "First reports of unavailable bytes, s: p50 / last": format_percentiles(
+            [time_s for host in hosts for time_s in host["reports_s"]], 50, 100
+        ),
+        "Statuses; without a leader; the slowest, s": (
+            f"{len(statuses)}; {sum(leader is None for _, leader in statuses)};"
+            f" {max((duration_s for duration_s, _ in statuses), default=0)}"
+        ),
+        "Peak MB of a scheduler; a node; an agent": "; ".join(
+            str(max(m["peak_mb"] or 0 for m in group)) for group in (schedulers, holders, hosts)
+        ),
+        "Warnings": format_counts([machine["warnings"] for machine in machines]),
         "An error": next((error for host in hosts for error in host["errors"]), "none"),
     }
 
