@@ -19,10 +19,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::queue::{Batch, Piece};
 use crate::host::{Host, Subscription};
 
-/// A task's frames have this share of its request, within the bounds. Each page of its buffer costs an
-/// allocation and two page faults, and each frame a wake-up.
-const FRAME_DIVISOR: u64 = 64;
-const MIN_FRAME_BYTES: u64 = 256 << 10;
 /// Smaller pieces are joined even across a gap, which saves the task journal records.
 const MIN_SEPARATE_LEAF_COUNT: u64 = (32 << 10) / LEAF_BYTES;
 /// A task with a download limit gets this many frames per second.
@@ -47,11 +43,8 @@ impl Subscription {
         let limited_bytes = self
             .download_limit
             .map_or(u64::MAX, |rate| rate / LIMITED_FRAME_RATE);
-        let leaf_limit = (self.layout.requested_bytes() / FRAME_DIVISOR)
-            .next_power_of_two()
-            .clamp(MIN_FRAME_BYTES, SLOT_BYTES as u64)
-            .min(limited_bytes)
-            .max(1)
+        let leaf_limit = limited_bytes
+            .clamp(1, SLOT_BYTES as u64)
             .div_ceil(LEAF_BYTES);
         let mut buffer = SendBuffer::create(&*socket)?;
         let mut free_slots = Vec::from_iter((0..SLOT_COUNT).rev());

@@ -13,7 +13,7 @@ use super::error::StoreError;
 use super::fingerprint::Fingerprint;
 use super::huge_pages::HugePages;
 use super::state::{is_file_at, open_for_update};
-use super::write_hints::{prepare_file, write_and_start_writeback};
+use super::write_hints::{MIN_EARLY_WRITEBACK_FILE_BYTES, prepare_file, write_and_start_writeback};
 use super::write_monitor::{MIN_MONITORED_BYTES, OwnAccess, WriteMonitor};
 use crate::files::{evict_cached_pages, evict_clean_pages, sync_file};
 use crate::filesystem::has_other_writer;
@@ -68,6 +68,9 @@ impl PackedPayload {
     pub fn write(&self, offset: u64, data: &[u8]) -> Result<(), StoreError> {
         let result = match &self.huge_pages {
             Some(huge_pages) => huge_pages.write(&self.file, offset, data),
+            None if self.length < MIN_EARLY_WRITEBACK_FILE_BYTES => {
+                self.file.write_all_at(data, offset)
+            }
             None => write_and_start_writeback(&self.file, offset, data),
         };
         Ok(result.context("write", &self.path)?)

@@ -11,8 +11,13 @@ use rustix::fs::FallocateFlags;
 
 use super::huge_pages::HugePages;
 
-/// A smaller file is written before the hints pay off.
-const MIN_PREPARED_BYTES: u64 = 16 << 20;
+/// A smaller file arrives in about one write, so its blocks need no reservation.
+const MIN_RESERVED_BYTES: u64 = 1 << 20;
+/// A smaller file on tmpfs is written before huge pages pay off.
+const MIN_HUGE_PAGE_FILE_BYTES: u64 = 16 << 20;
+/// Early writeback shortens the last fsync of a smaller packed output by milliseconds, but costs a
+/// host with hundreds of such outputs a tenth of its CPU time.
+pub(super) const MIN_EARLY_WRITEBACK_FILE_BYTES: u64 = 64 << 20;
 /// Smaller writes stay in the page cache until the next fsync, which merges them.
 const MIN_WRITEBACK_BYTES: usize = 256 << 10;
 /// Fewer pages are faulted in about as fast as one system call allocates them.
@@ -29,7 +34,7 @@ pub(super) enum PageScope {
 /// Prepares `file` for `length` bytes: reserves its blocks on a disk, or returns the allocator of
 /// its pages on tmpfs.
 pub(super) fn prepare_file(file: &File, length: u64) -> Option<HugePages> {
-    if length < MIN_PREPARED_BYTES {
+    if length < MIN_RESERVED_BYTES {
         return None;
     }
     let filesystem = rustix::fs::fstatfs(file).ok()?;
@@ -42,7 +47,7 @@ pub(super) fn prepare_file(file: &File, length: u64) -> Option<HugePages> {
         return None;
     }
     if filesystem.f_type == libc::TMPFS_MAGIC {
-        return Some(HugePages::new(length));
+        return (length >= MIN_HUGE_PAGE_FILE_BYTES).then(|| HugePages::new(length));
     }
     let _ = rustix::fs::fallocate(file, FallocateFlags::empty(), 0, length);
     None

@@ -130,8 +130,18 @@ impl Cli {
         match self.command {
             Command::Get(arguments) => {
                 cep_peer::internal::enable_write_monitor();
-                return run_transfer_client(|runtime| get::run(arguments, config, runtime));
+                run_transfer_client(|runtime| get::run(arguments, config, runtime))
             }
+            _ => self.run_other_command(launcher),
+        }
+    }
+
+    /// The futures of these commands take over 500 KiB of stack, which each `cep get` would touch.
+    #[inline(never)]
+    fn run_other_command(self, launcher: &Launcher) -> Result<u8> {
+        let config = &self.config;
+        match self.command {
+            Command::Get(_) => unreachable!("`run` handles it"),
             Command::Ls(arguments) => run_client(ls::run(arguments, config)),
             Command::Mount(arguments) => process::run_file_server(mount::run(arguments, config)),
             Command::Gateway(arguments) => process::run_file_server(process::exit_on_termination(
