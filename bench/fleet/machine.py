@@ -148,7 +148,9 @@ def main() -> None:
         machine = Machine(arguments, names, trial)
         try:
             start_cluster(machine, barrier)
-            write_record(machine, directory / trial.label, run_workload(machine, arguments, barrier))
+            write_record(
+                machine, directory / trial.label, run_workload(machine, arguments, barrier)
+            )
         finally:
             machine.kill_service()
     sleep_until(barrier.wait_for_machines())

@@ -42,7 +42,11 @@ class SmallReader:
             ranges = np.array([[offset, offset + READ_BYTES]])
             if count_bytes(subtract_ranges(ranges, self._lost_ranges)) < READ_BYTES:
                 continue
-            options = (f"--range={offset}:{READ_BYTES}", "--output=-", f"--timeout={READ_TIMEOUT_S}s")
+            options = (
+                f"--range={offset}:{READ_BYTES}",
+                "--output=-",
+                f"--timeout={READ_TIMEOUT_S}s",
+            )
             start_time = time.monotonic()
             result = subprocess.run([*self._command, *options], capture_output=True)
             duration_s = round(time.monotonic() - start_time, 3)
