@@ -133,7 +133,8 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
         "Small reads": format_counts([Counter(outcome for *_, outcome in small_reads)]),
         "Sent by holders; by hosts, GB": f"{sum(holder_gb):.0f}; {host_gb:.0f}",
         "By the busiest holder; by the median one, GB; their ratio": (
-            f"{max(holder_gb):.1f}; {median(holder_gb):.1f}; {max(holder_gb) / median(holder_gb):.2f}"
+            f"{max(holder_gb):.1f}; {median(holder_gb):.1f};"
+            f" {max(holder_gb) / median(holder_gb):.2f}"
         ),
         "CPU s of the median host; of its agent": (
             f"{median(sum(sum(s[1][:2]) for s in h['samples']) for h in hosts) / TICKS_PER_S:.1f}; "

@@ -43,7 +43,7 @@ def main() -> None:
     )
     workload = generate.build_workload(arguments.kind, "site", arguments.seed)
     document = json.loads(format_workload(workload))
-    for index, worker in enumerate(document["workers"]):
+    for index, worker in enumerate(document["workers"] if arguments.jobs > 1 else []):
         job_index = index * arguments.jobs_per_host // arguments.tasks_per_host % arguments.jobs
         worker["job"] = f"job{job_index}"
     json.dump(document, sys.stdout)
