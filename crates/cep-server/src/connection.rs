@@ -501,9 +501,11 @@ impl<'a> Responder<'a> {
 
     fn refuse_optional_pulls(&mut self, now: Instant) -> Result<(), ServeError> {
         let (contention, queue) = (&self.state.contention, &self.state.send_queue);
-        let optional = self.pulls.iter().find(|pending| pending.pull.is_optional);
-        if let Some(share) = optional.map(|pending| pending.pull.share)
-            && contention.is_busy(now.into_std(), share, queue.has_backlog())
+        let pulls = self.pulls.iter().map(|pending| &*pending.pull);
+        let mut optional = pulls.filter(|pull| pull.is_optional);
+        let byte_count = optional.clone().map(count_pull_bytes).sum();
+        if let Some(share) = optional.next().map(|pull| pull.share)
+            && contention.is_busy(now.into_std(), (share, byte_count), queue.has_backlog())
         {
             for pending in self
                 .pulls

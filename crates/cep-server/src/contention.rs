@@ -2,7 +2,8 @@
 //!
 //! A referral helps only if other readers compete for this server: one reader that fills the link
 //! alone would gain nothing. The scheduled pulls of other jobs do not count, since they have their
-//! own shares. See `journal/direct-reads.md`.
+//! own shares. Nor does any scheduled pull count against a small read, which passes those in the queue.
+//! See `journal/direct-reads.md` and `journal/small-reads-under-load.md`.
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,8 @@ const MIN_SHARING_COUNT: usize = 4;
 /// its disk or its link, and how long that must last.
 const MIN_SATURATING_COUNT: usize = 16;
 const SATURATION_THRESHOLD: Duration = Duration::from_millis(20);
+/// The limit of the optional bytes of a small read. The planner would put a request of this size first.
+const MAX_SMALL_READ_BYTES: u64 = 128 << 10;
 
 /// Counts the connections that are waiting for the answer to a pull.
 #[derive(Default)]
@@ -50,11 +53,19 @@ impl Contention {
         since.is_some_and(|since| now >= since + SATURATION_THRESHOLD)
     }
 
-    /// Returns whether the optional pulls of `share` are refused.
-    pub fn is_busy(&self, now: Instant, share: Share, has_link_backlog: bool) -> bool {
+    /// Returns whether the optional pulls of one connection, with `byte_count` bytes of `share`, are refused.
+    pub fn is_busy(
+        &self,
+        now: Instant,
+        (share, byte_count): (Share, u64),
+        has_link_backlog: bool,
+    ) -> bool {
         let state = self.0.lock();
-        let counts = [None, Some(share)].map(|class| state.class_counts.get(&class));
-        let count: usize = counts.into_iter().flatten().sum();
+        let count_class = |class| state.class_counts.get(&class).copied().unwrap_or(0);
+        let mut count = count_class(None);
+        if byte_count > MAX_SMALL_READ_BYTES {
+            count += count_class(Some(share));
+        }
         drop(state);
         (has_link_backlog && count >= MIN_SHARING_COUNT)
             || (count >= MIN_SATURATING_COUNT && self.is_saturated(now))
@@ -95,7 +106,11 @@ mod tests {
     fn one_connection_never_makes_the_server_busy() {
         let (contention, pull) = (Contention::default(), create_pull("a", true));
         let _connection = contention.add_connection(&pull);
-        assert!(!contention.is_busy(Instant::now() + SATURATION_THRESHOLD, pull.share, true));
+        assert!(!contention.is_busy(
+            Instant::now() + SATURATION_THRESHOLD,
+            (pull.share, u64::MAX),
+            true
+        ));
     }
 
     #[test]
@@ -105,11 +120,11 @@ mod tests {
             .map(|index| contention.add_connection(&create_pull(&index.to_string(), true)))
             .collect();
         let (later, share) = (Instant::now() + SATURATION_THRESHOLD, Share::default());
-        assert!(!contention.is_busy(start, share, false));
-        assert!(contention.is_busy(later, share, false));
+        assert!(!contention.is_busy(start, (share, u64::MAX), false));
+        assert!(contention.is_busy(later, (share, u64::MAX), false));
         connections.pop();
-        assert!(!contention.is_busy(later, share, false));
-        assert!(contention.is_busy(later, share, true));
+        assert!(!contention.is_busy(later, (share, u64::MAX), false));
+        assert!(contention.is_busy(later, (share, u64::MAX), true));
     }
 
     #[test]
@@ -117,7 +132,20 @@ mod tests {
         let (contention, pull) = (Contention::default(), create_pull("a", false));
         let _connections = [(); MIN_SATURATING_COUNT].map(|()| contention.add_connection(&pull));
         let later = Instant::now() + SATURATION_THRESHOLD;
-        assert!(contention.is_busy(later, pull.share, true));
-        assert!(!contention.is_busy(later, create_pull("b", true).share, true));
+        assert!(contention.is_busy(later, (pull.share, u64::MAX), true));
+        assert!(!contention.is_busy(later, (create_pull("b", true).share, u64::MAX), true));
+    }
+
+    #[test]
+    fn only_optional_pulls_make_the_server_busy_for_a_small_read() {
+        let contention = Contention::default();
+        let [scheduled, optional] = [false, true].map(|is_optional| create_pull("a", is_optional));
+        let _scheduled = [(); MIN_SATURATING_COUNT].map(|()| contention.add_connection(&scheduled));
+        let later = Instant::now() + SATURATION_THRESHOLD;
+        let is_busy = |byte_count| contention.is_busy(later, (optional.share, byte_count), true);
+        assert!(!is_busy(MAX_SMALL_READ_BYTES) && is_busy(MAX_SMALL_READ_BYTES + 1));
+
+        let _optional = [(); MIN_SHARING_COUNT].map(|()| contention.add_connection(&optional));
+        assert!(is_busy(1));
     }
 }

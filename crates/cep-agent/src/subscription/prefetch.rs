@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cep_core::source_choice::Source;
 use cep_layout::{LEAF_BYTES, RangeSet};
 use cep_messages::share::Share;
 use cep_peer::internal::agent_protocol::ReadRequest;
@@ -51,6 +52,10 @@ impl Subscription {
             let mut holders = Vec::from_iter(contacts);
             let rotation = rand::random_range(0..holders.len().max(1));
             holders.rotate_left(rotation);
+            holders.sort_by_cached_key(|&(node, address)| {
+                let holder = Some(node);
+                !(credential.pool).has_open_connection(Source { address, holder })
+            });
             while let Some(start) = self.layout.find_selected_leaf(record.id, span.start)
                 && start < span.end
             {

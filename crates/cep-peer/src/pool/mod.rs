@@ -129,6 +129,10 @@ impl Pool {
         (self.0.driver).update(|state, now| function(&mut state.monitor, now))
     }
 
+    pub fn has_open_connection(&self, source: Source) -> bool {
+        (self.0.driver).update(|state, _| state.has_open_connection(source))
+    }
+
     /// Pings a holder at once, and passes the result to the monitor. The caller bounds the duration.
     pub async fn ping_holder(&self, source: Source) {
         if let Some(node) = source.holder {

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrafficClass {
     /// For readers that wait for each response, and so must not queue behind bulk data. Their pulls
-    /// are merged, and have one window.
+    /// are merged, and have one window. One that would need a handshake takes an idle bulk connection.
     Direct,
     /// For readers that have a window of their own.
     Bulk,

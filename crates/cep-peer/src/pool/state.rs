@@ -89,7 +89,16 @@ impl SourceEntry {
             stalled
                 .rfind(|(_, it)| route.class != TrafficClass::Monitor && it.pipeline.has_reader())
         };
-        least_loaded.or_else(awaited).map(|(index, _)| index)
+        let selected = least_loaded.or_else(awaited).map(|(index, _)| index);
+        // A handshake with a saturated source takes longer than a small read.
+        selected.or_else(|| {
+            self.find_idle_connection()
+                .filter(|_| route.class == TrafficClass::Direct)
+        })
+    }
+
+    fn find_idle_connection(&self) -> Option<usize> {
+        (self.connections.iter()).position(|connection| !connection.is_waiting())
     }
 
     /// Returns whether connection `index`, the least loaded one, is so busy that another would let a
@@ -161,6 +170,11 @@ impl PoolState {
     /// Closes all connections, and opens no more.
     pub fn close(&mut self) {
         (self.is_closed, self.sources) = (true, FxHashMap::default());
+    }
+
+    pub fn has_open_connection(&self, source: Source) -> bool {
+        (self.sources.get(&source))
+            .is_some_and(|entry| entry.connections.iter().any(Connection::is_open))
     }
 
     pub fn add_reader(&mut self, route: &Route) {

@@ -210,6 +210,22 @@ async fn direct_pulls_are_merged_and_do_not_wait_behind_bulk_pulls() {
 }
 
 #[tokio::test]
+async fn direct_pull_takes_an_idle_bulk_connection() {
+    let fixture = Fixture::new().await;
+    let mut bulk = fixture.create_reader(TrafficClass::Bulk);
+    bulk.send_pull(1);
+    let mut connection = fixture.accept().await;
+    serve_pull(&mut connection).await;
+    bulk.expect_response(1).await;
+
+    let mut direct = fixture.create_reader(TrafficClass::Direct);
+    direct.send_pull(2);
+
+    serve_pull(&mut connection).await;
+    direct.expect_response(2).await;
+}
+
+#[tokio::test]
 async fn unanswered_pulls_of_other_readers_do_not_hold_up_a_pull() {
     let fixture = Fixture::new().await;
     let [waiting, mut other] = [(); 2].map(|()| fixture.create_reader(TrafficClass::Bulk));
