@@ -1,7 +1,7 @@
 //! The state that the tasks of an agent share. Its types refer to each other.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -63,6 +63,8 @@ pub(crate) struct GroupStatus {
 pub(crate) struct Subscriptions {
     table: Mutex<FxHashMap<u128, Arc<Subscription>>>,
     pub count: AtomicUsize,
+    /// The sum of their [`SubscriptionState::counted_backlog_bytes`].
+    pub backlog_bytes: AtomicU64,
 }
 
 impl Subscriptions {
@@ -109,7 +111,9 @@ pub(crate) struct SubscriptionState {
     pub due_at: Option<Instant>,
     /// The backlog that makes it due at once.
     pub batch_bytes: u64,
-    /// Set when the backlog reaches the share, until it has fallen to half of that.
+    /// Its part of [`Subscriptions::backlog_bytes`].
+    pub counted_backlog_bytes: u64,
+    /// Set when the backlog reaches its limit, until it has fallen to half of that.
     pub is_saturated: bool,
     pub group: Weak<Group>,
     /// The last status of any of its groups. A new group has none at first.

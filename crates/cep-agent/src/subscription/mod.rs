@@ -1,6 +1,6 @@
 //! One transfer of one task. It gets each cached block that it needs, whoever has pulled that.
 //!
-//! Its *backlog* is what the cache has for it. While that exceeds its share of the cache, nothing more
+//! Its *backlog* is what the cache has for it. While that exceeds its limit, nothing more
 //! is pulled for it. A stream instead has its window pulled, since it needs the earliest bytes first.
 
 mod prefetch;
@@ -12,7 +12,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cep_core::monitor::HolderEvidence;
-use cep_core::worker::{Positions, Stall, StallReason};
+use cep_core::worker::{
+    MIN_SHARE_BYTES, Positions, Stall, StallReason, compute_backlog_limit, compute_backlog_share,
+};
 use cep_layout::RangeSet;
 use cep_peer::internal::agent_protocol::{DemandChange, Status, Subscribe};
 use cep_session::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
@@ -29,10 +31,6 @@ use crate::host::{Host, Subscription, SubscriptionState};
 use crate::receivers::{Group, GroupStatus};
 use queue::Batch;
 pub(crate) use sender::send_blocks;
-
-/// The backlogs of all tasks together get this fraction of the cache. Pulls in flight may add as much.
-const BACKLOG_DIVISOR: u64 = 3;
-const MIN_SHARE_BYTES: u64 = 1 << 20;
 
 /// How a backlog is collected before it is sent. A task's CPU time depends on the number of its wake-ups,
 /// writes and syncs, and blocks that arrive apart are often adjacent.
@@ -76,6 +74,7 @@ impl Drop for Registration {
         self.1.end.cancel();
         let mut state = self.1.state.lock();
         let has_failed = !std::mem::take(&mut state.queue).missing.is_empty();
+        self.1.update_saturation(&mut state);
         if let Some(group) = state.group.upgrade() {
             group.handle_departure(has_failed);
         }
@@ -140,10 +139,8 @@ pub(crate) async fn serve_subscription(
 impl Observer for Subscription {
     fn handle_insertion(&self, block: &Arc<Block>, _: Option<u64>) {
         let mut state = self.state.lock();
-        if state
-            .queue
-            .add_block(&self.positions, block, 2 * self.get_share())
-        {
+        let pinned_bytes = 2 * self.get_backlog_limit(&state);
+        if state.queue.add_block(&self.positions, block, pinned_bytes) {
             self.update_saturation(&mut state);
             self.schedule_batch(&mut state);
         }
@@ -208,12 +205,30 @@ impl Subscription {
     }
 
     fn get_share(&self) -> u64 {
-        let task_count = self.host.subscriptions.count.load(Ordering::Relaxed).max(1);
-        let byte_count = self.host.cache.capacity_bytes() / BACKLOG_DIVISOR / task_count as u64;
-        // A task with a download limit leaves the link to others.
-        byte_count
-            .min(self.download_limit.unwrap_or(u64::MAX))
-            .max(MIN_SHARE_BYTES)
+        let task_count = self.host.subscriptions.count.load(Ordering::Relaxed);
+        self.limit_backlog(compute_backlog_share(
+            self.host.cache.capacity_bytes(),
+            task_count,
+        ))
+    }
+
+    fn get_backlog_limit(&self, state: &SubscriptionState) -> u64 {
+        if state.stream.is_some() {
+            return self.get_share();
+        }
+        let subscriptions = &self.host.subscriptions;
+        self.limit_backlog(compute_backlog_limit(
+            self.host.cache.capacity_bytes(),
+            subscriptions.count.load(Ordering::Relaxed),
+            subscriptions.backlog_bytes.load(Ordering::Relaxed) - state.counted_backlog_bytes,
+        ))
+    }
+
+    /// A task with a download limit leaves the link to others.
+    fn limit_backlog(&self, byte_count: u64) -> u64 {
+        (self.download_limit).map_or(byte_count, |limit| {
+            byte_count.min(limit.max(MIN_SHARE_BYTES))
+        })
     }
 
     /// Adds `needed` to the missing positions, and queues their cached blocks. Returns whether it has
@@ -268,7 +283,7 @@ impl Subscription {
                 }
                 Some(_) => return self.set_due(state, now),
             };
-            let max_bytes = policy.max_bytes.min(self.get_share() / 2);
+            let max_bytes = policy.max_bytes.min(self.get_backlog_limit(state) / 2);
             state.batch_bytes = state.queue.count_admitted_bytes(&self.positions, max_bytes);
             let delay = (now - self.started_at) / policy.delay_divisor;
             self.set_due(state, now + delay.min(policy.max_delay));
@@ -318,7 +333,11 @@ impl Subscription {
     }
 
     fn update_saturation(&self, state: &mut SubscriptionState) {
-        let limit_bytes = self.get_share() / if state.is_saturated { 2 } else { 1 };
+        let backlog_bytes = state.queue.backlog_bytes;
+        let counted_bytes = std::mem::replace(&mut state.counted_backlog_bytes, backlog_bytes);
+        (self.host.subscriptions.backlog_bytes)
+            .fetch_add(backlog_bytes.wrapping_sub(counted_bytes), Ordering::Relaxed);
+        let limit_bytes = self.get_backlog_limit(state) / if state.is_saturated { 2 } else { 1 };
         let is_saturated = state.stream.is_none() && state.queue.backlog_bytes >= limit_bytes;
         if std::mem::replace(&mut state.is_saturated, is_saturated) != is_saturated {
             self.wake_group(state);

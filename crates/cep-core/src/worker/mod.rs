@@ -25,6 +25,7 @@ mod stall;
 mod stream;
 mod stream_window;
 mod supervision;
+mod task_backlog;
 #[cfg(test)]
 mod tests;
 mod throttling;
@@ -57,6 +58,7 @@ pub use sources::MIN_STALL_TIMEOUT;
 use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
 pub use stream::MIN_WINDOW_BYTES;
+pub use task_backlog::{MIN_SHARE_BYTES, compute_backlog_limit, compute_backlog_share};
 pub use unavailable::UnavailableExtent;
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
 pub use window_tracker::WindowTracker;

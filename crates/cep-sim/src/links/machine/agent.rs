@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cep_core::monitor::CHECK_INTERVAL;
-use cep_core::worker::{Demand, Worker};
+use cep_core::worker::{Demand, Worker, compute_backlog_limit, compute_backlog_share};
 use cep_layout::{RangeSet, SegmentId};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::get_leaf_bytes;
@@ -16,16 +16,17 @@ use crate::links::ids::PeerIndex;
 use crate::links::messages::{Event, Response};
 use crate::links::{HostIndex, Simulation};
 
-/// The backlogs of all tasks together get this fraction of the cache.
-const BACKLOG_DIVISOR: u64 = 3;
-const MIN_SHARE_BYTES: u64 = 1 << 20;
 /// The fixed cost of a job, as bytes at its rate.
 const JOB_OVERHEAD_BYTES: u64 = 8 << 10;
 
 impl Machine {
-    fn get_share(&self, options: &MachineOptions) -> u64 {
-        let task_count = self.active_task_count.max(1) as u64;
-        MIN_SHARE_BYTES.max(options.cache_bytes / BACKLOG_DIVISOR / task_count)
+    fn get_backlog_limit(&self, options: &MachineOptions, task: usize) -> u64 {
+        let other_backlog_bytes = self.backlog_bytes - self.tasks[task].backlog_bytes;
+        compute_backlog_limit(
+            options.cache_bytes,
+            self.active_task_count,
+            other_backlog_bytes,
+        )
     }
 }
 
@@ -108,7 +109,10 @@ impl<'a> Simulation<'a> {
     /// See `GroupReceiver::update_demand` of `cep-agent`.
     fn update_demand(&mut self, host: HostIndex) {
         let machine = &self.machines[self.network.get_link_index(host)];
-        let share = machine.get_share(self.get_machine_options());
+        let share = compute_backlog_share(
+            self.get_machine_options().cache_bytes,
+            machine.active_task_count,
+        );
         let group = &mut self.hosts[host].group;
         (group.is_stale, group.updated_at) = (false, self.queue.now());
         let tasks = group.tasks.iter().map(|&task| &machine.tasks[task]);
@@ -177,10 +181,17 @@ impl<'a> Simulation<'a> {
     }
 
     fn offer_block(&mut self, index: usize, task_index: usize, block: &Rc<Block>) {
-        let share = self.machines[index].get_share(self.get_machine_options());
-        let Machine { tasks, cache, .. } = &mut self.machines[index];
+        let share = self.machines[index].get_backlog_limit(self.get_machine_options(), task_index);
+        let Machine {
+            tasks,
+            cache,
+            backlog_bytes,
+            ..
+        } = &mut self.machines[index];
         let task = &mut tasks[task_index];
+        *backlog_bytes -= task.backlog_bytes;
         task.add_block(self.queue.now(), cache, block, share);
+        *backlog_bytes += task.backlog_bytes;
         self.hosts[task.host].group.is_stale |= task.update_saturation(share);
         self.queue_write(index, task_index);
     }
@@ -259,9 +270,11 @@ impl<'a> Simulation<'a> {
                 _ => (0, options.receive_rate),
             },
             Job::Write(task) => {
-                let share = machine.get_share(options);
+                let share = machine.get_backlog_limit(options, *task);
                 let task = &mut machine.tasks[*task];
+                machine.backlog_bytes -= task.backlog_bytes;
                 let byte_count = task.take_batch();
+                machine.backlog_bytes += task.backlog_bytes;
                 task.first_byte_at = task.first_byte_at.or((byte_count > 0).then_some(now));
                 self.hosts[task.host].group.is_stale |=
                     task.update_saturation(share) || byte_count == 0;

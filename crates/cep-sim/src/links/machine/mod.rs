@@ -51,6 +51,8 @@ pub(super) struct Machine {
     /// The indexes of the tasks that select each segment.
     segment_tasks: FxHashMap<SegmentId, Vec<usize>>,
     active_task_count: usize,
+    /// The sum of the backlogs of `tasks`.
+    backlog_bytes: u64,
 }
 
 impl Machine {
@@ -62,6 +64,7 @@ impl Machine {
             tasks: Vec::new(),
             segment_tasks: FxHashMap::default(),
             active_task_count: 0,
+            backlog_bytes: 0,
         }
     }
 }

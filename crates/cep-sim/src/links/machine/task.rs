@@ -31,7 +31,7 @@ pub(super) struct Task {
     /// The positions that it has yet to take. They may include unselected ones.
     pub missing: PositionSet,
     entries: VecDeque<Entry>,
-    backlog_bytes: u64,
+    pub backlog_bytes: u64,
     remaining_bytes: u64,
     pub is_saturated: bool,
     pub has_write_job: bool,
