@@ -94,3 +94,40 @@ suspect holder never returns: the two detectors could disagree, and each change 
 | `single` | 1.41 to 1.63; 3.77 to 4.10 | 1.36 to 1.42; 3.49 to 3.56 | Without an agent: 1.17 to 1.27; 2.81 to 3.19 |
 
 In the medians, `together` takes 0.72 of nginx's time with 1.27 times the CPU time of `local`. The agent slows `disjoint` by 61%, and a single task by 13%.
+
+## With 320 tasks on real hosts
+
+**The question for several machines.** A host of [the full-size run](full-size.md) used 63 CPU seconds, and its controls explain 23. What is the rest? The first use of pages
+and the tunnels cost nothing on the development machine, so 3 virtual hosts of 2 cores ran 320 tasks each, beside 4 holders (`bench/fleet/machine.py`, 1.9 GB distinct, 3.5 GB of outputs).
+
+A profile of one host at 6d895e40, which took 19 s:
+
+| CPU s | What |
+|---|---|
+| 6.7 | The first use of pages: 4.1 for the outputs, 2.6 for the cache. It is 2.5 s/GB with pages of either size, and up to twice this total in other runs |
+| 6.0 | The rest of the agent: 0.6 hashing, 0.7 copying, then a flat profile |
+| 6.3 | The rest of the writes: 2.2 `pwrite`, 0.7 `sync_file_range`, 1.0 `fdatasync`, 1.2 in the kernel's workers, and the tasks' own code |
+| 3.3 | The tunnel |
+| 2.5 | The timers, heartbeats and progress lines of tasks that wait: 0.5 ms for each task and second, in 8 wake-ups |
+| 2.4 | The start of 320 tasks |
+| 3 | The measuring scripts, the state files and the final check |
+
+So a part of the 63 s was the waiting itself: 128,000 tasks that live for 52 s cost each host about 9 s, with the scripts that read their lines.
+
+Each row includes those above it, except the last. Means of 2 runs on 3 hosts, alternating, without LTO:
+
+| Change | CPU s of a host | Range | Its last task ends, s |
+|---|---|---|---|
+| Before | 37.8 | 32 to 45 | 21.4 |
+| No early writeback. It now applies to packed outputs from 64 MiB | 33.6 | 30 to 38 | 19.5 |
+| `fallocate` from 1 MiB in place of 16 MiB. Scattered writes between frequent syncs otherwise allocate an extent each | 31.1 | 30 to 32 | 18.2 |
+| The agent's frames fill their slot of 1 MiB, in place of 256 KiB | 29.7 | 27 to 33 | 17.6 |
+| Only `--uncached` | 34.3 | 31 to 38 | 19.9 |
+
+The larger frames cost memory: a task now touches its whole buffer of 2 MiB, so the agent's peak rose from 1.2 to 1.4 GB. `--uncached` stays off, for [the earlier reason](output-writes.md#outputs-that-bypass-the-page-cache).
+
+`cep get` also touched 576 KiB of stack, since one function held the futures of all commands. That was 144 of its 636 page faults, and is gone. Its gain in time was not measured.
+
+**Wrong guess.** I expected the start of the processes to be the largest part that we control. It is 8%.
+
+**Not done.** Two of a waiting task's wake-ups per second are tokio's second wake-up for a distant timer. Ticks aligned with its timer wheel would avoid them, for about 2% of a host, but would depend on that wheel's internals.

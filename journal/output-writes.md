@@ -74,7 +74,7 @@ The hints now apply from 16 MiB. In `bench/one_host.py` with 128 outputs on tmpf
 (32 MiB each), and from 2.26 to 2.03 on 2 cores (24 MiB each); medians of three alternating runs. `dd` took 0.90. Before that change, the
 threads that receive and write a task's blocks took 1.04, so the rest is the agent's and the start of the processes.
 
-Untried: early writeback costs a tenth more when many processes write, and could be left out then. A download also creates 9 files in its
+Early writeback costs a tenth more when many processes write. [Later runs on real hosts](host-cpu.md#with-320-tasks-on-real-hosts) changed both thresholds. A download also creates 9 files in its
 state directory and syncs 7 times, however small it is.
 
 ## Outputs that bypass the page cache

@@ -27,8 +27,8 @@ CRYPTOGRAPHY_S_PER_BYTE = 0.36e-9
 """One core's time to decrypt, verify and encrypt again. See journal/data-plane-cost.md."""
 
 
-def format_percentiles(values: list[float], *percents: float) -> str:
-    return " / ".join(f"{compute_percentile(values, p) or 0:.2f}" for p in percents)
+def format_percentiles(values: list[float], *percents: float, precision: int = 2) -> str:
+    return " / ".join(f"{compute_percentile(values, p) or 0:.{precision}f}" for p in percents)
 
 
 def format_counts(counts: list[dict[str, int]]) -> str:
@@ -167,6 +167,9 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
 def load_records(directories: list[Path], label: str) -> list[Record]:
     records = []
     for directory in directories:
+        if not (directory / f"{label}.json").exists():
+            print(f"warning: {directory} has no record of {label}", file=sys.stderr)
+            continue
         records.append(json.loads((directory / f"{label}.json").read_text()))
         if records[-1]["role"] == "host":
             records[-1]["calibration"] = json.loads((directory / "calibration.json").read_text())
