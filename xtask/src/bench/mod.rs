@@ -47,6 +47,8 @@ pub enum Benchmark {
     Metadata(metadata::Arguments),
     /// Load the control plane with 128,000 tasks of 200 jobs, which move no payload.
     Control(control::Arguments),
+    /// Start the tasks of `control --agents` at once, and time their lookups, acknowledgements and outcomes.
+    Start(control::Arguments),
     /// Measure the throughput with multiples of the workers that saturate a few cores.
     Overload(overload::Arguments),
 }
@@ -63,6 +65,7 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<()> {
         Benchmark::Requests(arguments) => requests::run_benchmark(&arguments),
         Benchmark::Overload(arguments) => overload::run_benchmark(&arguments),
         Benchmark::Control(arguments) => control::run_benchmark(&arguments),
+        Benchmark::Start(arguments) => control::run_start_benchmark(&arguments),
         Benchmark::Serve => serve::run_benchmark(),
         Benchmark::Roofline(arguments) => roofline::run_benchmark(&arguments),
         Benchmark::Schedule(arguments) => schedule::run_benchmark(&arguments),

@@ -11,12 +11,14 @@ mod model;
 mod processes;
 mod publication;
 mod report;
+mod start;
 mod task;
 mod workload;
 
 use anyhow::{Result, ensure};
 
 pub use self::arguments::Arguments;
+pub use self::start::run_start_benchmark;
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     ensure!(
