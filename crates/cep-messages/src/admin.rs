@@ -62,8 +62,6 @@ pub enum AdminCall {
         name: String,
         time: UnixMilliseconds,
     },
-    /// Tells the leader where the caller's own request runs.
-    SetOrigin(RequestId, WorkerOrigin),
     /// Lists the registered nodes, with every drain that was started before the call.
     ListNodes,
     /// Tells the leader the progress of a command. Needs the publisher or scheduler role.

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cep_layout::{
-    FileId, FileRecord, Hash, Location, NodeId, RangeSet, RecordCursor, SegmentId, SegmentRecord,
-    Selection, VersionId, VersionInfo, VersionName,
+    Extent, FileId, FileRecord, Hash, Location, NodeId, RangeSet, RecordCursor, SegmentId,
+    SegmentRecord, Selection, VersionId, VersionInfo, VersionName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub enum CatalogCall {
     Resolve {
         name: VersionName,
         paths: Vec<String>,
+        /// The bytes of each file whose records the caller needs, if it needs any.
+        extent: Option<Extent>,
     },
     /// Lists the records that `selection` touches, from `start` on: [`CatalogReply::Records`].
     GetRecords {
@@ -235,7 +237,7 @@ pub struct Resolution {
     pub version: VersionInfo,
     /// One entry for each path of the call; `None` if it does not exist.
     pub entries: Vec<Option<PathEntry>>,
-    /// All records of all files of `entries`, if they are few. It saves a
+    /// The records of all files of `entries`, within the call's `extent`, if they are few. It saves a
     /// [`CatalogCall::GetRecords`].
     pub records: Option<RecordPage>,
     /// See [`VersionSummary::modified_at`].

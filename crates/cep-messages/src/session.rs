@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::absence_filter::AbsenceFilter;
 use crate::access::GrantList;
-use crate::admin::{AdminCall, AdminReply};
+use crate::admin::{AdminCall, AdminReply, WorkerOrigin};
 use crate::cache::{CacheCommand, CacheReport};
 pub use crate::call_error::CallError;
 use crate::catalog::{CatalogCall, CatalogReply};
@@ -135,15 +135,17 @@ pub enum Call {
         instance: InstanceId,
         registration: Registration,
         location: Location,
+        origin: Option<WorkerOrigin>,
     },
     /// Attaches the session of an existing incarnation, without a log write. Fails with
     /// [`CallError::NotFound`] if `peer` is no longer the incarnation of the registration's subject.
     ///
-    /// The replicated state has neither the location nor a worker's selection and address.
+    /// The replicated state has neither the location nor a worker's selection, address and origin.
     Reattach {
         peer: PeerId,
         registration: Registration,
         location: Location,
+        origin: Option<WorkerOrigin>,
     },
     /// Commits the outcome of the incarnation `peer`. Its session continues, for relaying.
     Finish {
@@ -190,13 +192,28 @@ impl Call {
         matches!(self, Self::Catalog(CatalogCall::Seal { .. }, _))
     }
 
+    /// Returns whether every task makes the call. It then usually needs only the replica's applied state,
+    /// or is queued for the log.
+    pub fn is_task_call(&self) -> bool {
+        matches!(
+            self,
+            Self::Register { .. }
+                | Self::Reattach { .. }
+                | Self::Finish { .. }
+                | Self::Catalog(
+                    CatalogCall::Resolve { .. } | CatalogCall::GetRecords { .. },
+                    _
+                )
+        )
+    }
+
     /// Returns the call's share of [`MAX_CALL_WEIGHT`]. Calls with large replies have more.
     pub fn get_weight(&self) -> u32 {
         match self {
             Self::Register { .. }
             | Self::Reattach { .. }
             | Self::Finish { .. }
-            | Self::Admin(AdminCall::SetOrigin(..) | AdminCall::ReportCopyRun(..), _) => 1,
+            | Self::Admin(AdminCall::ReportCopyRun(..), _) => 1,
             Self::Catalog(..) | Self::Admin(..) => 16,
         }
     }

@@ -45,7 +45,6 @@ impl Right {
                 | AdminCall::CancelRequest(..)
                 | AdminCall::ForgetNode(_)
                 | AdminCall::RevokeCredentials { .. }
-                | AdminCall::SetOrigin(..)
                 | AdminCall::ListNodes
                 | AdminCall::ReportCopyRun(..)
                 | AdminCall::ListChanges { .. }

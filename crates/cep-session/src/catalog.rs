@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cep_layout::{RangeSet, RecordCursor, Selection, VersionId, VersionInfo, VersionName};
+use cep_layout::{Extent, RangeSet, RecordCursor, Selection, VersionId, VersionInfo, VersionName};
 use cep_messages::catalog::{
     CatalogCall, CatalogReply, MAX_RESOLVED_PATH_COUNT, PathEntry, RecordPage, Resolution, SealId,
     SealOptions, VersionSummary,
@@ -42,9 +42,21 @@ pub async fn resolve(
     name: &VersionName,
     paths: &[String],
 ) -> Result<Resolution, Error> {
+    resolve_extent(client, name, paths, None).await
+}
+
+/// Like [`resolve`]. Any records in the result are those of `extent` in each file.
+pub async fn resolve_extent(
+    client: &SchedulerClient,
+    name: &VersionName,
+    paths: &[String],
+    extent: Option<&Extent>,
+) -> Result<Resolution, Error> {
+    let extent = extent.filter(|_| paths.len() <= MAX_RESOLVED_PATH_COUNT);
     let create_call = |paths: &[String]| CatalogCall::Resolve {
         name: name.clone(),
         paths: paths.to_vec(),
+        extent: extent.cloned(),
     };
     let mut batches = paths.chunks(MAX_RESOLVED_PATH_COUNT);
     let first_call = create_call(batches.next().unwrap_or_default());

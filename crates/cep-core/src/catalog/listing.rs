@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use cep_layout::{
-    FileId, FileTable, NodeId, RangeSet, RecordCursor, SegmentId, Selection, SelectionItem,
+    Extent, FileId, FileTable, NodeId, RangeSet, RecordCursor, SegmentId, Selection, SelectionItem,
     VersionId, VersionInfo, VersionName,
 };
 use cep_messages::catalog::{
@@ -19,6 +19,8 @@ use super::{Catalog, SealedVersion, VersionView};
 const PAGE_BYTES: usize = 512 << 10;
 /// A resolution includes the records of its paths if they fit in this size.
 const INLINE_RECORD_BYTES: usize = 2 << 10;
+/// The same for a call with an `extent`, whose caller would otherwise fetch them next.
+const INLINE_EXTENT_RECORD_BYTES: usize = 64 << 10;
 /// The encoded size of a record or entry without its name and extent, rounded up.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 const VERSIONS_PER_PAGE: usize = 512;
@@ -116,8 +118,12 @@ impl SealedVersion {
 }
 
 impl VersionView {
-    /// Looks up `paths`. The records in the result have no addresses yet.
-    pub fn resolve_paths(&self, paths: &[String]) -> Result<Resolution, CallError> {
+    /// Looks up `paths`, and the records of `extent` in each of their files. The records in the result have no addresses yet.
+    pub fn resolve_paths(
+        &self,
+        paths: &[String],
+        extent: Option<Extent>,
+    ) -> Result<Resolution, CallError> {
         if paths.len() > MAX_RESOLVED_PATH_COUNT {
             return Err(CallError::Invalid(format!(
                 "{} paths in one call exceed the limit of {MAX_RESOLVED_PATH_COUNT}",
@@ -127,9 +133,13 @@ impl VersionView {
         let table = self.get_files();
         let entries: Vec<_> = paths.iter().map(|path| table.find_entry(path)).collect();
         let items = entries.iter().flatten();
-        let items = items.map(|entry| SelectionItem::new(entry.files.clone(), None));
+        let items = items.map(|entry| SelectionItem::new(entry.files.clone(), extent.clone()));
+        let max_bytes = match extent {
+            Some(_) => INLINE_EXTENT_RECORD_BYTES,
+            None => INLINE_RECORD_BYTES,
+        };
         let records = Selection::new(items).ok().and_then(|selection| {
-            let page = self.get_page(&selection, RecordCursor::default(), INLINE_RECORD_BYTES);
+            let page = self.get_page(&selection, RecordCursor::default(), max_bytes);
             page.next.is_none().then_some(page)
         });
         Ok(Resolution {

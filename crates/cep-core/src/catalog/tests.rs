@@ -265,7 +265,7 @@ fn pages_list_every_record_and_entry_once() {
     assert_error(view.list_directory("absent", false, 0), "does not exist");
 
     let resolution = view
-        .resolve_paths(&["store/1/05000".into(), "stor".into()])
+        .resolve_paths(&["store/1/05000".into(), "stor".into()], None)
         .unwrap();
     assert_eq!(resolution.entries[1], None);
     assert_eq!(
@@ -273,11 +273,27 @@ fn pages_list_every_record_and_entry_once() {
         [NodeId(0), NodeId(9)]
     );
     assert!(
-        view.resolve_paths(&["store".into()])
+        view.resolve_paths(&["store".into()], None)
             .unwrap()
             .records
             .is_none()
     );
+    let paths = Vec::from_iter((5000..5100).map(|index| format!("store/1/{index:05}")));
+    let count_segments = |extent| {
+        Some(
+            view.resolve_paths(&paths, extent)
+                .unwrap()
+                .records?
+                .segments
+                .len(),
+        )
+    };
+    let extents = [
+        None,
+        Some(Extent::everything().clone()),
+        Some((1 << 40..1 << 41).into()),
+    ];
+    assert_eq!(extents.map(count_segments), [None, Some(100), Some(0)]);
 }
 
 #[test]

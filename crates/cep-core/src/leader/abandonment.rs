@@ -1,10 +1,10 @@
 //! Ends the active requests whose workers do not return.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use cep_layout::{PeerId, RequestId};
 use cep_messages::log::RequestCommand;
+use rustc_hash::FxHashMap;
 
 use crate::requests::RequestTable;
 
@@ -19,9 +19,9 @@ const MAX_RECORDS_PER_CALL: usize = 512;
 /// The time since which each request has had no session.
 pub(super) struct DetachedRequests {
     /// May include ended requests until the next sweep.
-    since: HashMap<RequestId, Duration>,
+    since: FxHashMap<RequestId, Duration>,
     /// The entries that the sweep in progress has not moved to `since`. It drops the rest.
-    unswept: HashMap<RequestId, Duration>,
+    unswept: FxHashMap<RequestId, Duration>,
     /// The incarnation at which the sweep in progress continues.
     cursor: Option<PeerId>,
     last_sweep: Duration,
@@ -30,8 +30,8 @@ pub(super) struct DetachedRequests {
 impl DetachedRequests {
     pub(super) fn new(now: Duration) -> Self {
         Self {
-            since: HashMap::new(),
-            unswept: HashMap::new(),
+            since: FxHashMap::default(),
+            unswept: FxHashMap::default(),
             cursor: None,
             last_sweep: now,
         }

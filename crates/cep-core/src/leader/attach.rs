@@ -13,6 +13,7 @@ use cep_messages::session::{
 use cep_messages::share::{DEFAULT_WEIGHT, Owner, Share, Weight};
 
 use super::{HolderSession, Leader, PeerKind, Session, SessionId, SessionKind};
+use crate::catalog::VersionView;
 use crate::nodes::NodeRecord;
 use crate::state::ClusterState;
 
@@ -37,19 +38,36 @@ pub enum RequestedSession {
 /// An incarnation in the request table.
 #[derive(Clone, Debug)]
 pub struct WorkerAttachment {
-    peer: PeerId,
-    registration: WorkerRegistration,
-    /// Derived from `registration` in advance, so that the leader's thread hashes no selection.
-    stored: StoredRegistration,
+    pub peer: PeerId,
+    /// Derived in advance, so that the leader's thread hashes no selection.
+    pub stored: StoredRegistration,
+    /// What the planner needs. It is `None` for a delegated task.
+    registration: Option<Box<WorkerRegistration>>,
+    /// Whether it may wait for other attachments, as [`PeerKind::DelegatedTask`].
+    pub is_background: bool,
     location: Location,
     weight: Weight,
+}
+
+impl WorkerAttachment {
+    /// It hashes the selection.
+    pub fn new(peer: PeerId, registration: WorkerRegistration, location: Location) -> Self {
+        Self {
+            peer,
+            stored: (&registration).into(),
+            is_background: registration.is_delegated,
+            registration: (!registration.is_delegated).then(|| Box::new(registration)),
+            location,
+            weight: DEFAULT_WEIGHT,
+        }
+    }
 }
 
 impl RequestedSession {
     pub fn get_kind(&self) -> PeerKind {
         match self {
             Self::Holder { .. } => PeerKind::Holder,
-            Self::Worker(worker) if worker.registration.is_delegated => PeerKind::DelegatedTask,
+            Self::Worker(worker) if worker.is_background => PeerKind::DelegatedTask,
             Self::Worker(_) | Self::Stage(_) | Self::Agent(..) => PeerKind::Receiver,
         }
     }
@@ -70,13 +88,9 @@ impl RequestedSession {
         location: Location,
     ) -> Result<Self, CallError> {
         match registration {
-            Registration::Worker(registration) => Ok(Self::Worker(WorkerAttachment {
-                peer,
-                stored: (&registration).into(),
-                registration,
-                location,
-                weight: DEFAULT_WEIGHT,
-            })),
+            Registration::Worker(worker) => {
+                Ok(Self::Worker(WorkerAttachment::new(peer, worker, location)))
+            }
             Registration::Holder(holder) => Ok(Self::Holder {
                 node: holder.node,
                 peer,
@@ -153,12 +167,13 @@ impl Leader {
     ) -> Result<Reply, CallError> {
         let WorkerAttachment {
             peer,
-            registration: worker,
+            registration,
             stored,
             location,
             weight,
+            ..
         } = attachment;
-        let request = worker.request;
+        let request = stored.request;
         let record = state.requests.get(request);
         record.map_or(Ok(()), |record| record.check_owner(caller))?;
         if state.requests.is_cancelled(request, peer) {
@@ -175,19 +190,23 @@ impl Leader {
             return Ok(Reply::Cancelled);
         }
         record.check_registration(&stored)?;
-        let (kind, version, selection) = create_receiver(state, worker.version, worker.selection)?;
+        let view = state.catalog.require_view(stored.version)?;
+        let planned = match registration {
+            Some(worker) => Some((convert_selection(&view, worker.selection.clone())?, worker)),
+            None => None,
+        };
         self.insert_session(
             now,
             session_id,
             Subject::Request(request),
             peer,
-            kind,
+            describe_receiver(&view, stored.version),
             location,
         );
-        if !worker.is_delegated {
+        if let Some((selection, worker)) = planned {
             let share = Share::new(Owner::new(caller, weight), &worker.job);
             self.planner
-                .add_worker(now, peer, worker.address, version, selection, share);
+                .add_worker(now, peer, worker.address, view.info.id, selection, share);
             self.start_planning(now, session_id, caller);
         }
         Ok(Reply::Acknowledged { peer })
@@ -321,6 +340,9 @@ impl Leader {
         };
         self.sessions.insert(session_id, session);
         self.by_subject.insert(subject, session_id);
+        if let Subject::Node(node) = subject {
+            self.by_node.insert(node, session_id);
+        }
         self.by_peer.insert(peer, session_id);
     }
 }
@@ -332,14 +354,27 @@ fn create_receiver(
     selection: Arc<Selection>,
 ) -> Result<(SessionKind, VersionId, Arc<Selection>), CallError> {
     let view = state.catalog.require_view(catalog_id)?;
-    let selection = view.convert_selection(selection);
-    let selection = selection.map_err(|error| CallError::Invalid(error.to_string()))?;
-    let kind = SessionKind::Receiver {
+    let selection = convert_selection(&view, selection)?;
+    Ok((
+        describe_receiver(&view, catalog_id),
+        view.info.id,
+        selection,
+    ))
+}
+
+fn convert_selection(
+    view: &VersionView,
+    selection: Arc<Selection>,
+) -> Result<Arc<Selection>, CallError> {
+    (view.convert_selection(selection)).map_err(|error| CallError::Invalid(error.to_string()))
+}
+
+fn describe_receiver(view: &VersionView, catalog_id: VersionId) -> SessionKind {
+    SessionKind::Receiver {
         version: view.info.id,
         catalog_id,
         has_snapshot: false,
-    };
-    Ok((kind, view.info.id, selection))
+    }
 }
 
 fn find_node<'a>(

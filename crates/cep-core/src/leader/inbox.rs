@@ -31,7 +31,7 @@ const MAX_SMALL_CELL_COUNT: u64 = 9;
 pub enum PeerKind {
     Holder,
     Receiver,
-    /// A task whose agent pulls for it. The planner does not know it.
+    /// A large task whose agent pulls for it. The planner does not know it, and its bytes do not wait for it.
     DelegatedTask,
 }
 

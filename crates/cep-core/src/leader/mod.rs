@@ -37,7 +37,7 @@ use rustc_hash::FxHashMap;
 
 pub use abandonment::ABANDON_TIMEOUT;
 use abandonment::DetachedRequests;
-pub use attach::RequestedSession;
+pub use attach::{RequestedSession, WorkerAttachment};
 pub use cep_planner::Settings as PlannerSettings;
 pub use inbox::{Inbox, Input, PeerKind};
 pub use observation::{HolderObservation, Observation};
@@ -102,7 +102,8 @@ pub struct Leader {
     caches: SiteCaches,
     rates: Rates,
     sessions: FxHashMap<SessionId, Session>,
-    by_subject: BTreeMap<Subject, SessionId>,
+    by_subject: FxHashMap<Subject, SessionId>,
+    by_node: BTreeMap<NodeId, SessionId>,
     by_peer: FxHashMap<PeerId, SessionId>,
     /// When each receiver gets its next list of lost cells, in ascending order of time.
     timers: VecDeque<(Duration, SessionId)>,
@@ -131,7 +132,8 @@ impl Leader {
             caches: SiteCaches::default(),
             rates: Rates::default(),
             sessions: FxHashMap::default(),
-            by_subject: BTreeMap::new(),
+            by_subject: FxHashMap::default(),
+            by_node: BTreeMap::new(),
             by_peer: FxHashMap::default(),
             timers: VecDeque::new(),
             started_at: now,
@@ -234,7 +236,10 @@ impl Leader {
                 self.worker_session_count -= 1;
                 self.detached.handle_detachment(now, request);
             }
-            Subject::Node(node) => self.caches.remove_node(node),
+            Subject::Node(node) => {
+                self.by_node.remove(&node);
+                self.caches.remove_node(node);
+            }
             Subject::Stage { .. } | Subject::Agent(_) => {}
         }
     }
@@ -337,21 +342,19 @@ impl Leader {
         now: Duration,
         find_reason: impl Fn(&Session) -> Option<CloseReason>,
     ) {
-        let closures: Vec<_> = self
-            .by_subject
-            .values()
-            .filter_map(|session_id| Some((*session_id, find_reason(&self.sessions[session_id])?)))
-            .collect();
-        for (session_id, reason) in closures {
+        let sessions = self.sessions.iter();
+        let mut closures = Vec::from_iter(
+            sessions.filter_map(|(&id, it)| Some((it.subject, id, find_reason(it)?))),
+        );
+        // Requests precede holders, so that the planner replaces no source for them.
+        closures.sort_unstable_by_key(|&(subject, ..)| subject);
+        for (_, session_id, reason) in closures {
             self.close_session(now, session_id, reason);
         }
     }
 
     fn iter_holder_sessions(&self) -> impl Iterator<Item = &Session> {
-        let nodes = Subject::Node(NodeId(0))..=Subject::Node(NodeId(u64::MAX));
-        self.by_subject
-            .range(nodes)
-            .map(|(_, id)| &self.sessions[id])
+        self.by_node.values().map(|id| &self.sessions[id])
     }
 
     fn get_session(&self, subject: Subject) -> Option<&Session> {

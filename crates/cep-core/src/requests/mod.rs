@@ -104,6 +104,10 @@ impl RequestTable {
         self.records.iter_state(state, PeerId(0))
     }
 
+    pub fn count_records(&self) -> usize {
+        self.records.len()
+    }
+
     /// Returns the number of records in `state`.
     pub fn count_state(&self, state: RequestState) -> u64 {
         self.records.count_state(state)

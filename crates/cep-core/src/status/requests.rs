@@ -19,8 +19,6 @@ pub struct OriginTable {
     origins: FxHashMap<RequestId, WorkerOrigin>,
     /// The error of the latest incarnation of each request that has failed.
     errors: FxHashMap<RequestId, (PeerId, String)>,
-    /// The size at which the entries of dropped requests are next removed.
-    pruning_size: usize,
     /// The errors of the datasets with a list of readers are neither shown nor searched.
     pub grants: GrantTable,
 }
@@ -66,11 +64,11 @@ impl OriginTable {
         }
     }
 
+    /// Removes the entries of dropped requests, once those are at least half of a table.
     fn prune_entries(&mut self, requests: &RequestTable) {
-        if self.origins.len() + self.errors.len() >= self.pruning_size {
+        if self.origins.len().max(self.errors.len()) >= 2 * requests.count_records() {
             self.origins.retain(|&id, _| requests.get(id).is_some());
             self.errors.retain(|&id, _| requests.get(id).is_some());
-            self.pruning_size = 2 * (self.origins.len() + self.errors.len());
         }
     }
 

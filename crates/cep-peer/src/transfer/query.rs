@@ -11,6 +11,7 @@ use cep_layout::{
 use cep_messages::catalog::{PathEntry, RecordPage};
 use cep_session::{Error, SchedulerClient, catalog};
 use cep_store::worker::{OutputForm, read_request};
+use itertools::Itertools;
 use serde::Serialize;
 
 use super::Holders;
@@ -64,7 +65,15 @@ impl Query {
         let mut paths = self.list_paths(shared_patterns.is_some() || patterns.is_empty())?;
         let path_count = paths.len();
         paths.extend(patterns.keys().flatten().map(|&file| file.to_owned()));
-        let resolution = catalog::resolve(client, &self.version, &paths).await?;
+        let has_shared_patterns = shared_patterns.is_some();
+        let mut extents = vec![shared_patterns.map(build_extent).transpose()?; path_count];
+        for patterns in patterns.into_values() {
+            extents.push(Some(build_extent(patterns)?));
+        }
+        let common_extent = (extents.iter().all_equal_value().ok())
+            .map(|extent| extent.as_ref().unwrap_or(Extent::everything()));
+        let resolution =
+            catalog::resolve_extent(client, &self.version, &paths, common_extent).await?;
         let entries = paths
             .iter()
             .zip(resolution.entries)
@@ -72,16 +81,11 @@ impl Query {
         let entries = entries.collect::<Result<Vec<PathEntry>, Error>>()?;
 
         let file_count = resolution.version.file_count;
-        if shared_patterns.is_some() && self.paths.is_empty() && file_count != 1 {
+        if has_shared_patterns && self.paths.is_empty() && file_count != 1 {
             return Err(Error::invalid(format_args!(
                 "version {} has {file_count} files, so a range needs a file name",
                 self.version
             )));
-        }
-        let shared_extent = shared_patterns.map(build_extent).transpose()?;
-        let mut extents = vec![shared_extent; path_count];
-        for patterns in patterns.into_values() {
-            extents.push(Some(build_extent(patterns)?));
         }
         let items = entries
             .iter()

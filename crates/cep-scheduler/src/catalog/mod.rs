@@ -114,7 +114,11 @@ impl CatalogService {
         call: CatalogCall,
     ) -> Result<CatalogReply, CallError> {
         match call {
-            CatalogCall::Resolve { name, paths } => self.resolve_paths(&name, &paths).await,
+            CatalogCall::Resolve {
+                name,
+                paths,
+                extent,
+            } => self.resolve_paths(&name, &paths, extent).await,
             CatalogCall::ResolveLatest(name) => self.resolve_latest(&name).await,
             CatalogCall::GetRecords {
                 version,

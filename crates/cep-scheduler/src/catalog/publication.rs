@@ -279,7 +279,13 @@ fn check_replica_parent(
         )));
     }
     for paths in parent.removed_paths.chunks(MAX_RESOLVED_PATH_COUNT) {
-        if let Some(entry) = view.resolve_paths(paths)?.entries.iter().flatten().next() {
+        if let Some(entry) = view
+            .resolve_paths(paths, None)?
+            .entries
+            .iter()
+            .flatten()
+            .next()
+        {
             return Err(describe_refusal(format!(
                 "it has {:?}, which is to be removed",
                 entry.path

@@ -4,7 +4,7 @@
 //! Every other answer, such as "unknown version", follows a linearizable read.
 
 use cep_core::catalog::{Catalog, SealedVersion, VersionView};
-use cep_layout::{Location, NodeId, SegmentId, VersionId, VersionName};
+use cep_layout::{Extent, Location, NodeId, SegmentId, VersionId, VersionName};
 use cep_messages::catalog::{CatalogReply, NodeContact, RecordPage};
 use cep_messages::session::CallError;
 
@@ -15,9 +15,10 @@ impl CatalogService {
         &self,
         name: &VersionName,
         paths: &[String],
+        extent: Option<Extent>,
     ) -> Result<CatalogReply, CallError> {
         let sealed = self.find_sealed(|catalog| catalog.find_view(name)).await?;
-        let mut resolution = sealed.resolve_paths(paths)?;
+        let mut resolution = sealed.resolve_paths(paths, extent)?;
         resolution.modified_at =
             (self.raft).read(|state| state.get_modification_time(&resolution.version));
         if let Some(page) = &mut resolution.records {

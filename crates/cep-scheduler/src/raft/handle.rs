@@ -11,10 +11,12 @@ use cep_messages::{
     log::{Command, CommandResult, LeaderAge},
     session::{CallError, Leadership},
 };
+use futures_util::StreamExt;
 use openraft::{
     ReadPolicy, ServerState,
     async_runtime::WatchReceiver,
-    errors::{ClientWriteError, RaftError},
+    errors::ClientWriteError,
+    raft::{WriteOption, WriteResponse},
 };
 use tokio::sync::watch;
 
@@ -37,39 +39,46 @@ impl RaftHandle {
     /// Fails with [`CallError::Retry`] unless this replica serves as leader throughout. The command
     /// may have taken effect nevertheless.
     pub async fn propose(&self, command: Command) -> CommandResult {
-        let encoded = Bytes::from(cep_messages::encode(&command));
-        drop(command);
-        if encoded.len() > MAX_COMMAND_BYTES {
-            return Err(CallError::Invalid(format!(
-                "log command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes",
-                encoded.len()
-            )));
-        }
+        self.propose_batch([command]).await?.remove(0)
+    }
+
+    /// Like [`Self::propose`], with one entry for each of `commands`. After an error, any prefix of them
+    /// may have taken effect.
+    pub async fn propose_batch(
+        &self,
+        commands: impl IntoIterator<Item = Command>,
+    ) -> Result<Vec<CommandResult>, CallError> {
+        let entries = (commands.into_iter().map(encode_command)).collect::<Result<Vec<_>, _>>()?;
         let raft = self.get_raft()?;
         self.run_while_serving(async {
             let mut applied_index = self.watch_applied_index();
             while !self.0.can_append() {
                 let _ = applied_index.changed().await;
             }
-            loop {
-                match raft
-                    .client_write(LogCommand::Application(encoded.clone()))
-                    .await
-                {
-                    Ok(response) => {
-                        return response.data.ok_or_else(|| self.create_not_leader_error());
+            let mut results = Vec::with_capacity(entries.len());
+            while results.len() < entries.len() {
+                let write = raft.client_write_many(entries.clone(), WriteOption::default());
+                let mut responses = write.await.map_err(|_| self.create_not_leader_error())?;
+                while results.len() < entries.len() {
+                    match responses.next().await {
+                        Some(Ok(Ok(WriteResponse {
+                            response: Some(result),
+                            ..
+                        }))) => results.push(result),
+                        // A leader whose lease has lapsed refuses the whole batch without appending it.
+                        Some(Ok(Err(ClientWriteError::ForwardToLeader(_))))
+                            if results.is_empty() && raft.is_leader() =>
+                        {
+                            tokio::time::sleep(RETRY_INTERVAL).await;
+                            break;
+                        }
+                        _ => return Err(self.create_not_leader_error()),
                     }
-                    // A leader whose lease has lapsed refuses the write without appending it.
-                    Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))
-                        if raft.is_leader() =>
-                    {
-                        tokio::time::sleep(RETRY_INTERVAL).await;
-                    }
-                    Err(_) => return Err(self.create_not_leader_error()),
                 }
             }
+            Ok(results)
         })
-        .await?
+        .await
     }
 
     /// Waits until [`RaftHandle::read`] reflects every command committed before this call.
@@ -239,6 +248,17 @@ impl RaftHandle {
         let name = &self.0.context.own_address.name;
         CallError::Retry(format!("scheduler {name} is not the leader of a quorum"))
     }
+}
+
+fn encode_command(command: Command) -> Result<LogCommand, CallError> {
+    let encoded = Bytes::from(cep_messages::encode(&command));
+    if encoded.len() > MAX_COMMAND_BYTES {
+        return Err(CallError::Invalid(format!(
+            "log command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes",
+            encoded.len()
+        )));
+    }
+    Ok(LogCommand::Application(encoded))
 }
 
 #[cfg(test)]

@@ -217,15 +217,6 @@ impl Sessions {
                     .read(|state| state.access.log.list_entries(after));
                 Ok(AdminReply::Changes(page))
             }
-            AdminCall::SetOrigin(request, origin) => {
-                self.0.raft.read(|state| {
-                    self.0
-                        .origins
-                        .lock()
-                        .insert(&state.requests, &identity.name, request, &origin);
-                });
-                Ok(AdminReply::Done)
-            }
             AdminCall::ReportCopyRun(run, status) if is_operator => {
                 let now = self.0.started_at.elapsed();
                 self.0.copy_runs.lock().insert(now, run, status);

@@ -2,32 +2,59 @@
 
 use std::sync::Arc;
 
-use cep_core::leader::RequestedSession;
+use cep_core::leader::{RequestedSession, WorkerAttachment};
 use cep_core::requests::check_selection_size;
 use cep_core::state::ClusterState;
-use cep_layout::{Location, Selection, VersionId};
+use cep_layout::{Location, PeerId, Selection, VersionId};
 use cep_messages::admin::AdminReply;
 use cep_messages::log::{Applied, Command, RequestCommand};
 use cep_messages::session::{Call, CallError, InstanceId, Registration, Reply};
 use cep_transport::{Identity, Role};
 
 use super::Sessions;
-use super::client::{Client, SessionRoute};
-use super::leader_thread::{describe_not_serving, propose_request_command};
+use super::client::{Caller, Client, SessionRoute};
+use super::leader_thread::describe_not_serving;
+use super::request_queue::{PendingAttachment, RequestChange};
 use crate::access::{Right, get_author};
 use crate::proposer::Proposer;
 
+/// A delegated request of up to this size mostly waits for its acknowledgement, which therefore has priority.
+const MAX_SMALL_REQUEST_BYTES: u64 = 1 << 20;
+
+/// What remains to be done for a valid call.
+enum CallEffect {
+    Reply(Reply),
+    Attach(PendingAttachment),
+    Commit(RequestChange),
+}
+
 impl Sessions {
-    /// Executes `call`. Returns no reply for an attachment, which the leader thread answers in
-    /// order with the notices of the session `route`.
-    ///
-    /// The large futures are boxed, since a task keeps its memory until its connection's next call.
-    pub(super) async fn execute_call(
+    /// Executes `call`, which has a `route` if it attaches a session, and has `caller` answered.
+    pub(super) async fn serve_call(
+        self,
+        caller: Caller,
+        route: Result<Option<Arc<SessionRoute>>, CallError>,
+        call: Call,
+    ) {
+        let effect = match route {
+            Ok(route) => self.execute_call(&caller.client, route, call).await,
+            Err(error) => Err(error),
+        };
+        match effect {
+            Ok(CallEffect::Reply(reply)) => caller.send_reply(Ok(reply)),
+            Ok(CallEffect::Attach(attachment)) => self.attach_session(attachment),
+            Ok(CallEffect::Commit(change)) => self.0.request_queues.add_call(change, caller),
+            Err(error) => caller.send_reply(Err(error)),
+        }
+    }
+
+    /// The large futures are boxed, so that only the calls that need them allocate and copy them.
+    async fn execute_call(
         &self,
         client: &Client,
         route: Option<Arc<SessionRoute>>,
         call: Call,
-    ) -> Result<Option<Reply>, CallError> {
+    ) -> Result<CallEffect, CallError> {
         let proposer = Proposer::for_call(
             &self.0.raft,
             get_author(&client.identity),
@@ -36,7 +63,9 @@ impl Sessions {
         let proposer = Box::pin(proposer).await?;
         // The first attempt may have ended the caller's own right.
         if let Some(result) = proposer.find_earlier_result()? {
-            return Box::pin(self.resume_call(call, result)).await.map(Some);
+            return Box::pin(self.resume_call(call, result))
+                .await
+                .map(CallEffect::Reply);
         }
         let result = self.execute_new_call(client, route, call, &proposer).await;
         result.map_err(|error| proposer.convert_error(error))
@@ -61,7 +90,7 @@ impl Sessions {
         route: Option<Arc<SessionRoute>>,
         call: Call,
         proposer: &Proposer,
-    ) -> Result<Option<Reply>, CallError> {
+    ) -> Result<CallEffect, CallError> {
         let (identity, right) = (&client.identity, Right::from_call(&call));
         let check_right = || {
             let check = |right: &Right| self.0.raft.read(|it| right.check_caller(it, identity));
@@ -72,22 +101,44 @@ impl Sessions {
             Box::pin(self.0.raft.wait_for_read_barrier()).await?;
             check_right()?;
         }
-        let attachment = match call {
+        let get_route = || route.expect("a call that attaches a session has its route");
+        match call {
             Call::Register {
                 instance,
                 registration,
                 location,
+                origin,
             } => {
                 authorize_session(identity, &registration)?;
-                Box::pin(self.register(identity, instance, registration, location)).await?
+                let (session, command) = self
+                    .register(identity, instance, registration, location)
+                    .await?;
+                let attachment = PendingAttachment {
+                    route: get_route(),
+                    session,
+                    origin,
+                };
+                Ok(match command {
+                    Some(command) => CallEffect::Commit(RequestChange {
+                        command,
+                        attachment: Some(attachment),
+                    }),
+                    None => CallEffect::Attach(attachment),
+                })
             }
             Call::Reattach {
                 peer,
                 registration,
                 location,
+                origin,
             } => {
                 authorize_session(identity, &registration)?;
-                RequestedSession::from_incarnation(peer, registration, location)?
+                let session = RequestedSession::from_incarnation(peer, registration, location)?;
+                Ok(CallEffect::Attach(PendingAttachment {
+                    route: get_route(),
+                    session,
+                    origin,
+                }))
             }
             Call::Finish {
                 request,
@@ -113,8 +164,10 @@ impl Sessions {
                     peer,
                     outcome,
                 };
-                Box::pin(propose_request_command(&self.0.raft, command)).await?;
-                return Ok(Some(Reply::Finished));
+                Ok(CallEffect::Commit(RequestChange {
+                    command,
+                    attachment: None,
+                }))
             }
             Call::Catalog(call, _) => {
                 let result = Box::pin(self.0.catalog.handle_call(identity, proposer, call)).await;
@@ -123,80 +176,68 @@ impl Sessions {
                     check_right()?;
                 }
                 self.sign_grants();
-                return Ok(Some(Reply::Catalog(Box::new(result?))));
+                Ok(CallEffect::Reply(Reply::Catalog(Box::new(result?))))
             }
             Call::Admin(call, _) => {
-                return Ok(Some(Reply::Admin(
-                    Box::pin(self.execute_admin_call(identity, proposer, call)).await?,
-                )));
+                let reply = Box::pin(self.execute_admin_call(identity, proposer, call)).await?;
+                Ok(CallEffect::Reply(Reply::Admin(reply)))
             }
-        };
-        if let RequestedSession::Holder { node, location, .. } = &attachment {
-            (self.0.catalog).set_node_location(&identity.name, *node, location);
         }
-        let route = route.expect("a call that attaches a session has its route");
-        self.0
-            .leader
-            .attach(route, attachment.with_weight(identity.weight));
-        Ok(None)
     }
 
-    /// Validates and commits a registration.
+    /// Validates a registration, and commits that of a holder. For a worker it also returns the command
+    /// that must be committed, whose result is the incarnation of the session.
     async fn register(
         &self,
         identity: &Identity,
         instance: InstanceId,
         registration: Registration,
         location: Location,
-    ) -> Result<RequestedSession, CallError> {
+    ) -> Result<(RequestedSession, Option<RequestCommand>), CallError> {
         if !self.0.raft.get_leadership().is_serving {
             return Err(describe_not_serving());
         }
         let owner = identity.name.clone();
-        let applied = match &registration {
-            Registration::Worker(registration) => {
+        let session = match registration {
+            Registration::Worker(worker) => {
                 let requested_bytes = self
-                    .check_selection(registration.version, &registration.selection)
+                    .check_selection(worker.version, &worker.selection)
                     .await?;
+                let mut attachment = WorkerAttachment::new(PeerId(0), worker, location);
+                attachment.is_background &= requested_bytes > MAX_SMALL_REQUEST_BYTES;
                 let command = RequestCommand::Register {
                     owner,
                     instance,
-                    registration: registration.into(),
+                    registration: attachment.stored.clone(),
                     requested_bytes,
                 };
-                propose_request_command(&self.0.raft, command).await?
+                return Ok((RequestedSession::Worker(attachment), Some(command)));
             }
-            Registration::Holder(registration) => {
-                self.0
-                    .raft
-                    .propose(Command::RegisterNode {
-                        owner,
-                        instance,
-                        registration: registration.clone(),
-                    })
-                    .await?
+            Registration::Holder(ref holder) => {
+                let command = Command::RegisterNode {
+                    owner,
+                    instance,
+                    registration: holder.clone(),
+                };
+                match Box::pin(self.0.raft.propose(command)).await? {
+                    Applied::Registered(peer) => {
+                        RequestedSession::from_incarnation(peer, registration, location)?
+                    }
+                    other => unreachable!("a registration was applied as {other:?}"),
+                }
             }
             Registration::Stage(stage) => {
                 self.check_selection(stage.version, &stage.selection)
                     .await?;
-                return Ok(RequestedSession::Stage(stage.clone()));
+                RequestedSession::Stage(stage)
             }
             Registration::Agent(agent) => {
                 self.check_selection(agent.version, &agent.selection)
                     .await?;
-                return Ok(RequestedSession::Agent(
-                    agent.clone(),
-                    location,
-                    identity.weight,
-                ));
+                RequestedSession::Agent(agent, location, identity.weight)
             }
         };
-        match applied {
-            Applied::Registered(peer) => {
-                RequestedSession::from_incarnation(peer, registration, location)
-            }
-            other => unreachable!("a registration was applied as {other:?}"),
-        }
+        Ok((session, None))
     }
 
     /// Checks that `selection` is small enough and lies within `version`, and returns its bytes.
@@ -211,7 +252,7 @@ impl Sessions {
             Ok(view) => view,
             // A deposed leader may not have heard of the version.
             Err(_) => {
-                self.0.raft.wait_for_read_barrier().await?;
+                Box::pin(self.0.raft.wait_for_read_barrier()).await?;
                 self.0.raft.read(get_view)?
             }
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cep_core::leader::{DownloadSlot, SessionId};
-use cep_messages::session::{FromScheduler, SessionKey};
+use cep_messages::session::{CallError, CallId, FromScheduler, Reply, SessionKey};
 use cep_transport::Identity;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -37,6 +37,20 @@ pub(super) struct Outgoing {
     _call_slot: Option<OwnedSemaphorePermit>,
 }
 
+/// The recipient of the reply to one call.
+pub(super) struct Caller {
+    pub client: Arc<Client>,
+    pub id: CallId,
+    pub slot: Option<OwnedSemaphorePermit>,
+}
+
+impl Caller {
+    pub(super) fn send_reply(self, result: Result<Reply, CallError>) {
+        let Self { client, id, slot } = self;
+        client.send_with_slot(FromScheduler::Reply { id, result }, slot);
+    }
+}
+
 /// The identity and the sending side of a connection.
 pub(super) struct Client {
     pub identity: Identity,
@@ -51,11 +65,7 @@ impl Client {
         self.send_with_slot(message, None);
     }
 
-    pub(super) fn send_with_slot(
-        &self,
-        message: FromScheduler,
-        slot: Option<OwnedSemaphorePermit>,
-    ) {
+    fn send_with_slot(&self, message: FromScheduler, slot: Option<OwnedSemaphorePermit>) {
         if self
             .queue
             .try_send(Outgoing {

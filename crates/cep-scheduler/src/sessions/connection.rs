@@ -1,8 +1,9 @@
 //! One client connection: its read loop, its write loop, and the announcements of leadership.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::NodeId;
@@ -15,18 +16,22 @@ use cep_transport::{
     Connection, Error, FrameReader, Role, SharedStream, read_unless_idle, set_path_timeout,
     write_with_announcements,
 };
+use futures_util::FutureExt;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::Sessions;
 use super::announcer::StateAnnouncer;
-use super::client::Client;
+use super::client::{Caller, Client};
 use super::liveness::Watches;
 use super::table::SessionTable;
 
 /// Longer than the interval of a worker's list of lost cells, which then replaces the heartbeat.
 const LEADER_HEARTBEAT_INTERVAL: Duration =
     HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(500));
+
+/// After a longer call, the write loop and other connections run before the next message is read.
+const MAX_INLINE_DURATION: Duration = Duration::from_millis(1);
 
 /// Runs a connection until it fails, and then ends its calls and its sessions.
 pub(super) async fn serve_connection(
@@ -110,14 +115,14 @@ async fn read_messages(
                 let route = subject.map(|_| table.open_session(client, id)).transpose();
                 while calls.try_join_next().is_some() {}
                 let slot = call_slots.clone().acquire_many_owned(call.get_weight());
-                let (slot, sessions, client) = (slot.await.ok(), sessions.clone(), client.clone());
-                let is_cancellable = call.is_cancellable();
-                let task = calls.spawn(async move {
-                    let result = async { sessions.execute_call(&client, route?, call).await };
-                    if let Some(result) = result.await.transpose() {
-                        client.send_with_slot(FromScheduler::Reply { id, result }, slot);
-                    }
-                });
+                let (slot, client) = (slot.await.ok(), client.clone());
+                let (is_cancellable, is_task_call) = (call.is_cancellable(), call.is_task_call());
+                let caller = Caller { client, id, slot };
+                let mut execution = Box::pin(sessions.clone().serve_call(caller, route, call));
+                if is_task_call && poll_inline(execution.as_mut()).await {
+                    continue;
+                }
+                let task = calls.spawn(execution);
                 if is_cancellable {
                     cancellable_calls.retain(|_, other| !other.is_finished());
                     cancellable_calls.insert(id, task);
@@ -189,6 +194,17 @@ async fn read_messages(
             }
         }
     }
+}
+
+/// Polls `call` once, and returns whether it has completed. That costs less than to spawn it, and the replies
+/// to a connection's pending calls are then written together.
+async fn poll_inline(call: Pin<&mut impl Future<Output = ()>>) -> bool {
+    let started_at = Instant::now();
+    let is_complete = call.now_or_never().is_some();
+    if started_at.elapsed() > MAX_INLINE_DURATION {
+        tokio::task::yield_now().await;
+    }
+    is_complete
 }
 
 /// Reads one message. Meanwhile ends the leases of a silent connection, which is that of the

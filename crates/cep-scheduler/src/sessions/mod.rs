@@ -14,6 +14,7 @@ mod grants;
 mod leader_thread;
 mod liveness;
 mod outbox;
+mod request_queue;
 mod revocation;
 mod table;
 
@@ -30,6 +31,7 @@ use crate::catalog::CatalogService;
 use crate::raft::RaftHandle;
 use leader_thread::LeaderHandle;
 use liveness::Liveness;
+use request_queue::RequestQueues;
 
 /// The service for peers and commands on one replica. Cheap to clone.
 #[derive(Clone)]
@@ -40,6 +42,7 @@ struct Shared {
     endpoint: Endpoint,
     catalog: CatalogService,
     leader: LeaderHandle,
+    request_queues: RequestQueues,
     liveness: Arc<Liveness>,
     next_session_id: AtomicU64,
     origins: parking_lot::Mutex<OriginTable>,
@@ -66,9 +69,11 @@ impl Sessions {
         endpoint: Endpoint,
         settings: PlannerSettings,
     ) -> io::Result<Self> {
-        Ok(Self(Arc::new(Shared {
+        let leader = LeaderHandle::start(raft.clone(), settings)?;
+        Ok(Self(Arc::new_cyclic(|shared| Shared {
             catalog: CatalogService::new(raft.clone()),
-            leader: LeaderHandle::start(raft.clone(), settings)?,
+            leader,
+            request_queues: RequestQueues::start(shared),
             liveness: Liveness::start(),
             raft,
             endpoint,

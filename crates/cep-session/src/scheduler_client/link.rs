@@ -20,9 +20,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::addresses::{ReplicaAddresses, ReplicaConnection, TUNNEL_SILENCE_TIMEOUT};
 use crate::stopwatch::{Stopwatch, get_next_tick};
 
-/// The ID of a call whose reply is dropped.
-pub(super) const UNAWAITED_CALL_ID: CallId = CallId::MAX;
-
 /// How long a link to a replica of an earlier epoch tries to say why it closes.
 const REFUSAL_TIMEOUT: Duration = Duration::from_millis(100);
 

@@ -12,7 +12,7 @@ use tokio::time::interval_at;
 
 use super::SchedulerClient;
 use super::leader_view::{LeaderLink, LeaderView};
-use super::link::{Channel, Route, UNAWAITED_CALL_ID};
+use super::link::{Channel, Route};
 use super::proxy::{FromProxy, ProxiedLeader};
 use crate::agent::{AGENT_HEARTBEAT_INTERVAL, AgentReader, AgentWriter};
 
@@ -87,9 +87,6 @@ impl SchedulerClient {
                 message = reader.read(), if calls.len() < MAX_CALL_COUNT => {
                     let link = leader.as_ref().map(|leader| leader.link.clone());
                     match (message?, link) {
-                        (ToScheduler::Call { id: UNAWAITED_CALL_ID, call }, Some(link)) => {
-                            link.send(ToScheduler::Call { id: UNAWAITED_CALL_ID, call });
-                        }
                         (ToScheduler::Call { id, call }, Some(link)) if call.get_attached_subject().is_some() => {
                             if channels.len() >= MAX_SESSIONS_PER_CONNECTION && !channels.contains_key(&id) {
                                 let result = Err(CallError::from_session_limit(MAX_SESSIONS_PER_CONNECTION));

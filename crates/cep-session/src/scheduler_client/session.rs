@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cep_layout::PeerId;
-use cep_messages::admin::{AdminCall, WorkerOrigin, truncate_message};
+use cep_messages::admin::{WorkerOrigin, truncate_message};
 use cep_messages::cache::CacheCommand;
 use cep_messages::dispatch::{StageCommand, WorkerCommand};
 use cep_messages::session::{
@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use super::leader_view::LeaderLink;
-use super::link::{Channel, Link, Route, SessionInput, UNAWAITED_CALL_ID};
+use super::link::{Channel, Link, Route, SessionInput};
 use super::{
     LEADER_TIMEOUT, MIN_RETRY_DELAY, SchedulerClient, check_call_size, describe_wrong_reply,
 };
@@ -337,16 +337,22 @@ impl SessionTask {
 
     fn build_attach_call(&self) -> Call {
         let (registration, location) = (self.registration.clone(), self.client.location.clone());
+        let origin = match &registration {
+            Registration::Worker(worker) => Some(get_origin(worker.job.clone())),
+            _ => None,
+        };
         match self.incarnation.borrow().peer {
             Some(peer) if self.can_reattach => Call::Reattach {
                 peer,
                 registration,
                 location,
+                origin,
             },
             _ => Call::Register {
                 instance: self.instance,
                 registration,
                 location,
+                origin,
             },
         }
     }
@@ -377,15 +383,6 @@ impl SessionTask {
                 self.subject,
                 incarnation,
             ));
-        }
-        if let Registration::Worker(worker) = &self.registration {
-            channel.link.send(ToScheduler::Call {
-                id: UNAWAITED_CALL_ID,
-                call: Call::Admin(
-                    AdminCall::SetOrigin(worker.request, get_origin(worker.job.clone())),
-                    None,
-                ),
-            });
         }
         self.emit_event(SessionEvent::Attached { peer });
         Ok(())

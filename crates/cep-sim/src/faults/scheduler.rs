@@ -217,11 +217,13 @@ impl World {
                 instance,
                 registration,
                 location,
+                ..
             } => self.register(term_index, instance, registration, location)?,
             Call::Reattach {
                 peer,
                 registration,
                 location,
+                ..
             } => RequestedSession::from_incarnation(peer, registration, location)?,
             Call::Finish {
                 request,

@@ -148,11 +148,13 @@ impl World {
                 peer,
                 registration: session.registration.clone(),
                 location: Location::default(),
+                origin: None,
             },
             _ => Call::Register {
                 instance: InstanceId(process as u64),
                 registration: session.registration.clone(),
                 location: Location::default(),
+                origin: None,
             },
         };
         self.send_to_leader(

@@ -75,6 +75,7 @@ async fn schedulers_deny_every_call_that_names_a_restricted_version() {
             is_delegated: false,
         }),
         location: Default::default(),
+        origin: None,
     };
     let calls = [
         CatalogCall::GetRecords {

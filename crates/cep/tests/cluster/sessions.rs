@@ -97,11 +97,13 @@ impl Fixture {
             instance: InstanceId(1),
             registration,
             location: Location::default(),
+            origin: None,
         };
         let reattach = |registration| Call::Reattach {
             peer: holder,
             registration,
             location: Location::default(),
+            origin: None,
         };
         let holder_registration = Registration::Holder(HolderRegistration {
             node,
@@ -239,6 +241,44 @@ async fn every_role_is_denied_the_calls_of_the_other_roles() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn simultaneous_registrations_each_get_their_own_result() {
+    const REQUEST_COUNT: u64 = 600;
+    let fixture = Fixture::start().await;
+    let _owner_session = fixture.open_session().await;
+    let client = fixture.create_client(Role::Reader, "bob");
+    let open_session = |id| {
+        let mut registration = fixture.create_registration(FILE_BYTES);
+        if let Registration::Worker(worker) = &mut registration {
+            (worker.request, worker.is_delegated) = (RequestId(id), true);
+        }
+        (RequestId(id), client.open_session(registration))
+    };
+    let mut sessions = Vec::from_iter((0..REQUEST_COUNT).map(open_session));
+
+    let mut peers = std::collections::BTreeSet::new();
+    for (request, session) in &mut sessions {
+        match wait_for_attachment(session).await {
+            Ok(peer) => assert!(*request != REQUEST && peers.insert(peer)),
+            Err(end) => assert_eq!(*request, REQUEST, "{end:?}"),
+        }
+    }
+    let finishes = sessions.iter().map(|it| it.1.finish(Outcome::Complete));
+    for finish in Vec::from_iter(finishes.map(tokio::spawn)) {
+        finish.await.unwrap().unwrap();
+    }
+
+    let requests = client.list_requests().await.unwrap();
+    assert_eq!(requests.len(), REQUEST_COUNT as usize);
+    for request in requests {
+        assert_eq!(
+            request.state == RequestState::Complete,
+            request.id != REQUEST
+        );
+        assert!(request.origin.is_some());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_role_takes_over_the_request_of_another_name() {
     let fixture = Fixture::start().await;
     let (mut session, peer) = fixture.open_session().await;
@@ -249,11 +289,13 @@ async fn no_role_takes_over_the_request_of_another_name() {
                 instance: InstanceId(1),
                 registration: fixture.create_registration(FILE_BYTES),
                 location: Location::default(),
+                origin: None,
             },
             Call::Reattach {
                 peer,
                 registration: fixture.create_registration(FILE_BYTES),
                 location: Location::default(),
+                origin: None,
             },
             Call::Finish {
                 request: REQUEST,

@@ -200,7 +200,8 @@ struct Phase<'a> {
 
 impl<'a> Phase<'a> {
     fn begin(cluster: &'a Cluster, leader: String) -> Result<Self> {
-        let pids = (0..SCHEDULER_COUNT).map(|index| cluster.read_pid(&format!("scheduler-{index}")));
+        let pids =
+            (0..SCHEDULER_COUNT).map(|index| cluster.read_pid(&format!("scheduler-{index}")));
         let read_times = |pid| Some((pid, read_thread_cpu_seconds(pid).ok()?));
         Ok(Self {
             cluster,
@@ -224,11 +225,15 @@ impl<'a> Phase<'a> {
         let earlier = earlier.context("the leader was not running")?;
         let mut texts = Vec::new();
         for (thread, seconds) in read_thread_cpu_seconds(self.leader_pid)? {
-            let time_us = 1e6 * (seconds - earlier.get(&thread).unwrap_or(&0.0)) / task_count as f64;
+            let time_us =
+                1e6 * (seconds - earlier.get(&thread).unwrap_or(&0.0)) / task_count as f64;
             texts.extend((time_us >= 0.5).then(|| format!("{thread} {time_us:.0}")));
         }
         let memory = self.cluster.read_peak_memory(&self.leader)?;
-        println!("  leader's CPU µs per task: {}; peak memory {memory}", texts.join(", "));
+        println!(
+            "  leader's CPU µs per task: {}; peak memory {memory}",
+            texts.join(", ")
+        );
         Ok(())
     }
 }
