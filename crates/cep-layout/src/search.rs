@@ -11,10 +11,20 @@ pub(crate) fn find_partition(
     (position, span): (u64, u64),
     is_before: impl Fn(usize) -> bool,
 ) -> usize {
+    let estimate = || (position as f32 / span as f32 * length as f32) as usize;
+    find_partition_near(length, estimate, is_before)
+}
+
+/// Like [`find_partition`], and starts at the index that `estimate` returns.
+#[inline]
+pub(crate) fn find_partition_near(
+    length: usize,
+    estimate: impl FnOnce() -> usize,
+    is_before: impl Fn(usize) -> bool,
+) -> usize {
     let (mut low, mut high) = (0, length);
     if length > 2 {
-        let share = position as f32 / span as f32;
-        let (estimate, mut step) = (((share * length as f32) as usize).min(length - 1), 1);
+        let (estimate, mut step) = (estimate().min(length - 1), 1);
         if is_before(estimate) {
             low = estimate + 1;
             while low + step <= length && is_before(low + step - 1) {

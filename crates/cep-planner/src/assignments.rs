@@ -51,6 +51,8 @@ pub struct ActiveAssignment {
     /// The first source, and the fallbacks that are expected to send bytes.
     pub loads: SmallVec<[Load; 1]>,
     pub pieces: Pieces,
+    /// Has the [bit](get_entry_bit) of each entry in `pieces`, so that most lookups need not read those.
+    entry_filter: u64,
     pub issued_at: f64,
     /// The estimated time of completion.
     pub due_at: f64,
@@ -60,11 +62,16 @@ pub struct ActiveAssignment {
     pub is_cut_through: bool,
 }
 
+fn get_entry_bit(entry: EntryIndex) -> u64 {
+    1 << (entry % u64::BITS)
+}
+
 impl ActiveAssignment {
     pub fn new(id: AssignmentId, pieces: Pieces, issued_at: f64) -> Self {
         Self {
             id,
             loads: SmallVec::new(),
+            entry_filter: (pieces.iter()).fold(0, |bits, piece| bits | get_entry_bit(piece.entry)),
             pieces,
             issued_at,
             due_at: issued_at,
@@ -78,6 +85,9 @@ impl ActiveAssignment {
     }
 
     pub fn get_cells(&self, entry: EntryIndex) -> CellMask {
+        if self.entry_filter & get_entry_bit(entry) == 0 {
+            return 0;
+        }
         let pieces = self.pieces.iter().filter(|piece| piece.entry == entry);
         pieces.fold(0, |cells, piece| cells | piece.cells)
     }
@@ -171,6 +181,7 @@ impl Assignments {
             self.accounts[assignment.get_source()].forwarded_at = assignment.due_at;
         }
         assignment.due_at = assignment.due_at.max(now + duration_s);
+        index.prefetch(key, assignment.pieces.iter().map(|piece| piece.region));
         for piece in &assignment.pieces {
             let assigned = index[key].get_entry(piece.entry).assigned;
             index.set_assigned(key, piece.entry, assigned | piece.cells);

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use cep_layout::{Cell, Extent, ExtentCursor, FileId, LEAF_BYTES, Selection};
+use smallvec::SmallVec;
 
 use crate::cells::{self, CellMask, RegionId};
 use crate::layout::Layout;
@@ -44,19 +45,18 @@ impl Sample {
         (region, cells): (RegionId, CellMask),
     ) -> Self {
         let (mut sample, phase) = (Self::default(), sampler.draw_fraction());
-        let mut cursor = SelectionCursor::new(selection);
+        let (mut cursor, mut others) = (SelectionCursor::new(selection), list_cursors(subtracted));
         for (index, slot) in sample.cells.iter_mut().enumerate() {
             let position = (index as f64 + phase) / f64::from(CELL_COUNT);
             let rest = skip_cells(cells, position);
             let cell = layout.get_cell(cells::get_first_cell(region, rest));
-            let is_contiguous = cell.count_bytes() == cell.offsets.end - cell.offsets.start;
             let fraction = sampler.draw_fraction();
             let offsets = match cursor.find_part(&cell) {
-                Some((extent, base, window)) if is_contiguous && subtracted.is_empty() => {
+                Some((extent, base, window)) if is_contiguous(&cell) && subtracted.is_empty() => {
                     draw_points(extent, &window, fraction).map(|offset| base + offset)
                 }
                 _ => draw_points(
-                    &subtract_selections(&cell, selection, subtracted),
+                    &cursor.subtract(&cell, &mut others),
                     &cell.offsets,
                     fraction,
                 ),
@@ -115,6 +115,7 @@ impl<'a> SelectionCursor<'a> {
         }
     }
 
+    #[inline]
     fn find_cursor(&mut self, file: FileId) -> Option<&mut ExtentCursor<'a>> {
         if self.last_file.replace(file) != Some(file) {
             self.cursor = self.selection.get_extent(file).map(ExtentCursor::new);
@@ -132,7 +133,32 @@ impl<'a> SelectionCursor<'a> {
         ))
     }
 
+    fn select_bytes(&mut self, cell: &Cell<'_>) -> Extent {
+        match is_contiguous(cell) {
+            true => {
+                (self.find_cursor(cell.file)).map_or(Extent::EMPTY, |it| it.clip(&cell.offsets))
+            }
+            false => cell.select_bytes(self.selection),
+        }
+    }
+
+    /// See [`subtract_selections`].
+    fn subtract(&mut self, cell: &Cell<'_>, others: &mut [Self]) -> Extent {
+        let selected = self.select_bytes(cell);
+        let remainder = others
+            .iter_mut()
+            .fold(selected.clone(), |remainder, other| {
+                remainder.subtract_approximately(&other.select_bytes(cell))
+            });
+        if remainder.is_empty() {
+            selected
+        } else {
+            remainder
+        }
+    }
+
     /// Returns whether the selection touches the leaf of `offset`.
+    #[inline]
     fn has_leaf(&mut self, file: FileId, offset: u64) -> bool {
         let start = offset / LEAF_BYTES * LEAF_BYTES;
         (self.find_cursor(file)).is_some_and(|it| it.overlaps(&(start..start + LEAF_BYTES)))
@@ -179,17 +205,17 @@ pub fn subtract_selections(
     selection: &Selection,
     subtracted: &[&Selection],
 ) -> Extent {
-    let selected = cell.select_bytes(selection);
-    let remainder = subtracted
-        .iter()
-        .fold(selected.clone(), |remainder, other| {
-            remainder.subtract_approximately(&cell.select_bytes(other))
-        });
-    if remainder.is_empty() {
-        selected
-    } else {
-        remainder
-    }
+    SelectionCursor::new(selection).subtract(cell, &mut list_cursors(subtracted))
+}
+
+fn list_cursors<'a>(selections: &[&'a Selection]) -> SmallVec<[SelectionCursor<'a>; 2]> {
+    let cursors = selections.iter().copied().map(SelectionCursor::new);
+    cursors.collect()
+}
+
+/// Returns whether the segment of `cell` has every byte of its offsets.
+fn is_contiguous(cell: &Cell<'_>) -> bool {
+    cell.count_bytes() == cell.offsets.end - cell.offsets.start
 }
 
 /// Returns two bytes of `extent` in `window` from the position `fraction` on, the last byte of the

@@ -64,11 +64,26 @@ impl ExtentBuilder {
             sequence.include(&extent);
             Child {
                 bytes_before,
+                bucket_start: 0,
                 extent,
             }
         });
-        sequence.shape = Shape::Sequence(children.collect());
+        let mut children: Arc<[Child]> = children.collect();
+        let unshared = Arc::get_mut(&mut children).expect("the children have just been collected");
+        fill_buckets(unshared, sequence.span);
+        sequence.shape = Shape::Sequence(children);
         sequence
+    }
+}
+
+/// Sets [`Child::bucket_start`] for a sequence of `span`.
+fn fill_buckets(children: &mut [Child], span: u64) {
+    let (bucket_bytes, mut index) = (span / children.len() as u64, 0);
+    for bucket in 0..children.len() {
+        while children[index].extent.end() <= bucket as u64 * bucket_bytes {
+            index += 1;
+        }
+        children[bucket].bucket_start = index as u32;
     }
 }
 

@@ -1,24 +1,79 @@
-//! Queries of windows that lie near each other, which search the top level of an extent only once.
+//! Queries of windows that lie near each other, which descend an extent's tree only once.
 
 use std::ops::Range;
 
 use super::{Extent, Shape, find_child};
 
-/// An extent, and the part of it that the last query has found.
+/// An extent, and the nodes of it that the last query has found.
 #[derive(Clone, Debug)]
 pub struct ExtentCursor<'a> {
+    root: Part<'a>,
+    /// A child of the root, and the deepest node below it.
+    outer: Part<'a>,
+    inner: Part<'a>,
+}
+
+/// A node of the tree, and the offsets `start..end` in which only it has bytes.
+#[derive(Clone, Copy, Debug)]
+struct Part<'a> {
     extent: &'a Extent,
-    part: &'a Extent,
-    /// The offsets in which only `part` has bytes.
-    range: Range<u64>,
+    /// The offset to which `extent` is relative. It is at most `start`.
+    base: u64,
+    start: u64,
+    end: u64,
+}
+
+impl Part<'_> {
+    #[inline]
+    fn contains(&self, window: &Range<u64>) -> bool {
+        (self.start <= window.start) & (window.start < self.end) & (window.end <= self.end)
+    }
+
+    /// Returns the node below this one that has the same bytes in `window`. A repeat of plain runs
+    /// is not divided, since the next window is probably in another of its copies.
+    fn find_child(&self, window: &Range<u64>) -> Option<Self> {
+        let (extent, origin) = (self.extent, self.base + self.extent.start);
+        let offset = (window.start.checked_sub(origin)).filter(|&offset| offset < extent.span)?;
+        let (extent, base, start, end) = match &extent.shape {
+            Shape::Sequence(children) => {
+                let index = find_child(children, offset, extent.span);
+                let start = index.checked_sub(1).map(|it| children[it].extent.end());
+                let next = children.get(index + 1);
+                let end = next.map_or(self.end, |next| origin + next.extent.start);
+                let start = origin + start.unwrap_or(0);
+                (&children[index].extent, origin, start, end)
+            }
+            Shape::Repeat(repeat)
+                if matches!(repeat.body.shape, Shape::Repeat(_) | Shape::Sequence(_)) =>
+            {
+                let base = window.start - offset % repeat.stride;
+                (&repeat.body, base, base, self.end.min(base + repeat.stride))
+            }
+            _ => return None,
+        };
+        let child = Self {
+            extent,
+            base,
+            start,
+            end,
+        };
+        child.contains(window).then_some(child)
+    }
 }
 
 impl<'a> ExtentCursor<'a> {
     pub fn new(extent: &'a Extent) -> Self {
-        Self {
+        let root = Part {
             extent,
-            part: extent,
-            range: 0..0,
+            base: 0,
+            start: 0,
+            end: u64::MAX,
+        };
+        let empty = Part { end: 0, ..root };
+        Self {
+            root,
+            outer: empty,
+            inner: empty,
         }
     }
 
@@ -26,27 +81,52 @@ impl<'a> ExtentCursor<'a> {
     /// That is at most the start of `window`.
     #[inline]
     pub fn find_part(&mut self, window: &Range<u64>) -> (&'a Extent, u64) {
-        let (extent, base) = (self.extent, self.extent.start);
-        let Shape::Sequence(children) = &extent.shape else {
-            return (extent, 0);
+        let part = match self.inner.contains(window) {
+            true => self.inner,
+            false => self.descend(window),
         };
-        if !self.range.contains(&window.start) && extent.bounds().contains(&window.start) {
-            let index = find_child(children, window.start - base, extent.span);
-            let start = index.checked_sub(1).map(|it| children[it].extent.end());
-            let end = children.get(index + 1).map(|next| base + next.extent.start);
-            self.range = base + start.unwrap_or(0)..end.unwrap_or(u64::MAX);
-            self.part = &children[index].extent;
+        (part.extent, part.base)
+    }
+
+    fn descend(&mut self, window: &Range<u64>) -> Part<'a> {
+        if !self.outer.contains(window) {
+            match self.root.find_child(window) {
+                Some(child) => self.outer = child,
+                None => return self.root,
+            }
         }
-        match self.range.contains(&window.start) && window.end <= self.range.end {
-            true => (self.part, base),
-            false => (extent, 0),
+        let mut part = self.outer;
+        while let Some(child) = part.find_child(window) {
+            part = child;
         }
+        // A sequence at which the descent has ended may have a child for the next window.
+        if !matches!(part.extent.shape, Shape::Sequence(_)) {
+            self.inner = part;
+        }
+        part
     }
 
     /// Returns whether a byte lies in `window`.
     #[inline]
     pub fn overlaps(&mut self, window: &Range<u64>) -> bool {
         let (part, base) = self.find_part(window);
-        part.overlaps(&(window.start - base..window.end.saturating_sub(base)))
+        let (start, end) = (window.start - base, window.end.saturating_sub(base));
+        match &part.shape {
+            // The result is unpredictable, so the most common case has no branch on it.
+            Shape::Repeat(repeat)
+                if repeat.body.is_contiguous() && start < end && part.bounds().contains(&start) =>
+            {
+                let phase = (start - part.start) % repeat.stride;
+                (phase < repeat.body.span) | (end - start > repeat.stride - phase)
+            }
+            _ => part.overlaps(&(start..end)),
+        }
+    }
+
+    /// Returns the bytes in `window`, as [`Extent::clip`] does.
+    pub fn clip(&mut self, window: &Range<u64>) -> Extent {
+        let (part, base) = self.find_part(window);
+        let clipped = part.clip(window.start - base..window.end.saturating_sub(base));
+        clipped.move_to(base + clipped.start)
     }
 }

@@ -22,7 +22,7 @@ pub use cursor::ExtentCursor;
 use run_list::RunList;
 
 use crate::error::check_limit;
-use crate::search::find_partition;
+use crate::search::find_partition_near;
 use crate::{LayoutError, MAX_FILE_BYTES};
 
 /// A set of bytes in one file: a part, a segment or a request's bytes. Cheap to clone.
@@ -61,6 +61,9 @@ struct Repeat {
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Child {
     bytes_before: u64,
+    /// The `n` children divide the span into `n` equal buckets. This is the first child that ends
+    /// after the start of the bucket with this child's index.
+    bucket_start: u32,
     extent: Extent,
 }
 
@@ -130,9 +133,19 @@ impl Extent {
 }
 
 /// Returns the index of the first child that ends after the relative `offset`, in a sequence of `span`.
+///
+/// The children of a union are unevenly spaced, so the search starts in the bucket of `offset`.
 #[inline]
 fn find_child(children: &[Child], offset: u64, span: u64) -> usize {
-    find_partition(children.len(), (offset, span), |index| {
+    let estimate = || {
+        let position = offset as f32 / span as f32 * children.len() as f32;
+        let bucket = position as usize;
+        let [start, end] = [bucket, bucket.saturating_add(1)].map(|bucket| {
+            (children.get(bucket)).map_or(children.len(), |child| child.bucket_start as usize)
+        });
+        start + ((position - bucket as f32).min(1.0) * (end - start) as f32) as usize
+    };
+    find_partition_near(children.len(), estimate, |index| {
         children[index].extent.end() <= offset
     })
 }

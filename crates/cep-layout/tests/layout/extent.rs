@@ -77,6 +77,11 @@ fn cursors_and_long_runs_match_bitmap() {
             let (part, base) = cursor.find_part(&window);
             assert_eq!(part.count_bytes(start - base..window.end - base), count);
             assert_eq!(cursor.overlaps(&window), count > 0);
+            let expected = extent.expand(window.clone());
+            assert_eq!(cursor.clip(&window).expand(0..u64::MAX), expected);
+            let short = start..start + rng.random_range(0..8);
+            let count = bitmap.iter_offsets(short.clone()).count();
+            assert_eq!(cursor.overlaps(&short), count > 0);
         }
         let (window, min_length) = (generate_window(rng, LENGTH), rng.random_range(1..100));
         let select_long = |runs: Vec<std::ops::Range<u64>>| {

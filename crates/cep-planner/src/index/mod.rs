@@ -5,6 +5,7 @@
 //! of request and cell, and demand never splits the holders' segments.
 
 mod entry_indexes;
+mod prefetch;
 mod region;
 mod request;
 mod shape;
@@ -16,9 +17,10 @@ mod window;
 use std::hash::BuildHasher;
 use std::ops::Index;
 
-use cep_layout::VersionId;
+use cep_layout::{CellId, VersionId};
 use cep_messages::dispatch::Snapshot;
 use cep_messages::share::Share;
+use entry_indexes::EntryIndexes;
 pub use region::{EntryIndex, Member, Region};
 use request::Window;
 pub use request::{Entry, Request, Role};
@@ -42,6 +44,9 @@ const OPEN_ENTRY_COUNTS: [usize; 2] = [192, 4096];
 /// The multiple of that share from which a request's oldest complete entries are reused. It is then
 /// no longer a relay of their cells.
 const MAX_ENTRY_FACTOR: usize = 4;
+
+/// The number of entries that are [prefetched](DemandIndex::prefetch) together in a pass over a request.
+const PREFETCH_COUNT: usize = 32;
 
 /// The regions of a version. One that no request has touched is `None`.
 pub type Regions = [Option<Box<Region>>];
@@ -83,6 +88,10 @@ impl DemandIndex {
 
     pub fn remove_request(&mut self, key: PeerKey) {
         for index in 0..self.requests[key].entries.len() as EntryIndex {
+            if (index as usize).is_multiple_of(PREFETCH_COUNT) {
+                let entries = self.requests[key].entries[index as usize..].iter();
+                self.prefetch(key, entries.take(PREFETCH_COUNT).map(|entry| entry.region));
+            }
             self.update_entry(key, index, |entry| entry.set_cells(RegionCells::default()));
         }
         self.requests.remove(key);
@@ -148,6 +157,10 @@ impl DemandIndex {
             request.shape.density = 1.0;
         }
         let entry_count = cells::iter_masks(missing.iter()).take(open_limit).count();
+        let bounds = missing.bounds().unwrap_or_default();
+        let regions =
+            cells::get_region(bounds.start)..cells::count_regions(bounds.end as CellId) as RegionId;
+        request.entry_indexes = EntryIndexes::new(regions, entry_count);
         request.entries.reserve(entry_count);
         request.open_entries.reserve(entry_count);
         request.unindexed = Some(cells);
@@ -209,8 +222,15 @@ impl DemandIndex {
             0 if has_backlog => FIRST_STEP_ENTRY_COUNT,
             _ => max_count,
         };
-        let mut regions = unindexed.iter_regions();
+        let (mut regions, mut ahead) = (unindexed.iter_regions(), unindexed.iter_regions());
         for (count, (region, cells)) in (1..=max_count).zip(&mut regions) {
+            if count % PREFETCH_COUNT == 1 {
+                let listed = ahead
+                    .by_ref()
+                    .take(PREFETCH_COUNT)
+                    .filter(|(_, cells)| cells.is_listed());
+                self.prefetch(key, listed.map(|(region, _)| region));
+            }
             if self.requests[key].find_entry(region).is_none() {
                 if self.requests[key].entries.len() >= MAX_ENTRY_FACTOR * open_limit {
                     self.free_oldest_entry(key, region);
@@ -222,7 +242,7 @@ impl DemandIndex {
             }
         }
         let next_region = regions.next().map(|(region, ..)| region);
-        drop(regions);
+        drop((regions, ahead));
         if let Some(next_region) = next_region {
             unindexed.next_region = next_region;
             self.requests[key].unindexed = Some(unindexed);

@@ -27,6 +27,11 @@ pub struct RegionCells {
 }
 
 impl RegionCells {
+    /// Returns whether the region lists an entry with these cells, as a waiter or as a relay.
+    pub fn is_listed(&self) -> bool {
+        self.missing & !self.deferred | self.held != 0
+    }
+
     fn new(missing: CellMask, held: CellMask, open: Option<CellMask>) -> Self {
         Self {
             missing,

@@ -32,11 +32,14 @@ impl DemandIndex {
             (&change.opened_cells, false),
             (&change.deferred_cells, true),
         ] {
+            self.prefetch(key, layout.iter_masks(cells).map(|(region, _)| region));
             for cells in layout.iter_masks(cells) {
                 has_reopened_entry |= self.mark_missing(key, layout, cells, is_deferred);
             }
         }
-        for (region, cells) in layout.iter_masks(&change.expired_cells) {
+        let iter_expired = || layout.iter_masks(&change.expired_cells);
+        self.prefetch(key, iter_expired().map(|(region, _)| region));
+        for (region, cells) in iter_expired() {
             if let Some((index, _)) = self.requests[key].find_entry(region) {
                 self.update_entry(key, index, |entry| entry.held &= !cells);
             }

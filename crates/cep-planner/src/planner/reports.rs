@@ -152,6 +152,7 @@ impl Planner {
             state.histories[key].route_search_at = state.now;
         }
         let completed_masks = collect_masks(state, key, &progress.completed_cells);
+        (state.index).prefetch(key, completed_masks.iter().map(|&(region, _)| region));
         for &(region, cells) in &completed_masks {
             if state.gates.has_throttles() && has_sourceless_cell(state, key, (region, cells)) {
                 state.gates.record_direct_completion(state.now, key);

@@ -159,6 +159,9 @@ impl Stages {
 
     /// Splits the cells of a version that many workers need in part among those workers.
     pub fn stage_unions(&mut self, state: &mut State, version: VersionId) {
+        if !state.index.iter().any(|(_, request)| request.can_stage) {
+            return;
+        }
         let mut hosts = BTreeMap::<PeerKey, Host>::new();
         for stage in &self.stages {
             let host = hosts.entry(stage.holder).or_default();
