@@ -121,7 +121,9 @@ impl ClusterState {
                     self.copy_policy.record_change(change, min_revision);
                 }
                 if let Some(action) = action {
-                    self.access.log.append_entry(time, &author.name, action);
+                    // Consecutive numbers would repeat those of the entries that a restore has lost.
+                    let min_number = if is_format_5 { 0 } else { time };
+                    (self.access.log).append_entry(time, min_number, &author.name, action);
                 }
                 Ok(applied)
             }

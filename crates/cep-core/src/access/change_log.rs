@@ -8,6 +8,7 @@ use cep_messages::catalog::CatalogCommand;
 use cep_messages::log::Change;
 use cep_messages::repair::{RepairCommand, SettingsChange};
 use cep_messages::revocation::UnixMilliseconds;
+use cep_messages::session::CallError;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +43,14 @@ fn count_entry_bytes(entry: &ChangeEntry) -> usize {
 }
 
 impl ChangeLog {
-    pub(crate) fn append_entry(&mut self, time: UnixMilliseconds, author: &str, action: Action) {
+    /// A new entry's number exceeds the previous one, and is at least `min_number`.
+    pub(crate) fn append_entry(
+        &mut self,
+        time: UnixMilliseconds,
+        min_number: u64,
+        author: &str,
+        action: Action,
+    ) {
         let entries = Arc::make_mut(&mut self.entries);
         let action = match action {
             Action::Single(action) => {
@@ -60,7 +68,10 @@ impl ChangeLog {
             }
         };
         let entry = ChangeEntry {
-            number: entries.back().map_or(1, |last| last.number + 1),
+            number: entries
+                .back()
+                .map_or(1, |last| last.number + 1)
+                .max(min_number),
             time,
             author: author.to_owned(),
             action,
@@ -71,6 +82,18 @@ impl ChangeLog {
         while let Some(oldest) = entries.pop_front_if(|_| self.byte_count > MAX_LOG_BYTES) {
             self.byte_count -= count_entry_bytes(&oldest);
         }
+    }
+
+    /// Fails if an entry that is added at `time` or later could have a number up to `after`.
+    pub fn check_cursor(&self, after: u64, time: UnixMilliseconds) -> Result<(), CallError> {
+        let limit = self.entries.back().map_or(0, |last| last.number).max(time);
+        if after <= limit {
+            return Ok(());
+        }
+        Err(CallError::Invalid(format!(
+            "entry number {after} exceeds both the last entry and the leader's Unix time of {time} ms, \
+             so later entries could be omitted; check the schedulers' clocks, and read the whole log"
+        )))
     }
 
     /// Returns a page of the entries whose numbers exceed `after`. An empty page is the last.

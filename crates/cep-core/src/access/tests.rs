@@ -423,20 +423,33 @@ fn invalid_change_applies_no_part_and_is_not_logged() {
 fn log_counts_repeated_actions_and_keeps_the_latest_entries_in_pages() {
     let mut log = ChangeLog::default();
     for author in ["ann", "bob", "ann"] {
-        log.append_entry(0, author, Action::Repeated("publish".into()));
+        log.append_entry(0, 0, author, Action::Repeated("publish".into()));
     }
-    log.append_entry(0, "ann", Action::Single("seal".into()));
-    log.append_entry(0, "ann", Action::Repeated("publish".into()));
+    log.append_entry(0, 0, "ann", Action::Single("seal".into()));
+    log.append_entry(0, 0, "ann", Action::Repeated("publish".into()));
     assert_eq!(
         Vec::from_iter(log.list_entries(0).iter().map(|it| it.count)),
         [2, 1, 1, 1]
     );
 
     for _ in 0..100 {
-        log.append_entry(0, "ann", Action::Single("x".repeat(100_000)));
+        log.append_entry(0, 0, "ann", Action::Single("x".repeat(100_000)));
     }
     let list_numbers = |after| Vec::from_iter(log.list_entries(after).iter().map(|it| it.number));
     assert_eq!(list_numbers(0), Vec::from_iter(22..28));
     assert_eq!(list_numbers(102), [103, 104]);
     assert!(list_numbers(104).is_empty());
+}
+
+#[test]
+fn log_numbers_follow_the_time_and_a_later_cursor_is_refused() {
+    let mut log = ChangeLog::default();
+    for time in [500, 500, 400, 900] {
+        log.append_entry(time, time, "ann", Action::Single("seal".into()));
+    }
+    let numbers = Vec::from_iter(log.list_entries(0).iter().map(|it| it.number));
+    assert_eq!(numbers, [500, 501, 502, 900]);
+    let results =
+        [(900, 0), (950, 950), (951, 950)].map(|(after, time)| log.check_cursor(after, time));
+    assert_eq!(results.map(|result| result.is_ok()), [true, true, false]);
 }

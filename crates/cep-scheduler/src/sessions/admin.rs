@@ -211,11 +211,11 @@ impl Sessions {
                 .map(|()| AdminReply::Done),
             AdminCall::ListChanges { after } => {
                 self.0.raft.wait_for_read_barrier().await?;
-                let page = self
-                    .0
-                    .raft
-                    .read(|state| state.access.log.list_entries(after));
-                Ok(AdminReply::Changes(page))
+                let time = cep_transport::get_unix_milliseconds();
+                self.0.raft.read(|state| {
+                    state.access.log.check_cursor(after, time)?;
+                    Ok(AdminReply::Changes(state.access.log.list_entries(after)))
+                })
             }
             AdminCall::ReportCopyRun(run, status) if is_operator => {
                 let now = self.0.started_at.elapsed();
