@@ -12,7 +12,9 @@ use cep_layout::{
 use serde::{Deserialize, Serialize};
 
 use crate::copy_policy::NodePolicy;
-use crate::publication::{LayoutHash, PartNumber, PublicationId, Task, TaskId, TaskResult};
+use crate::publication::{
+    ChainEnd, LayoutHash, PartNumber, PublicationId, Task, TaskId, TaskResult,
+};
 use crate::replication::{
     BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
 };
@@ -369,7 +371,8 @@ pub struct SealOptions {
 /// The state of a version, as one node needs to know it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeVersion {
-    Open,
+    /// With the current end of its chain, if it has a parent.
+    Open(Option<ChainEnd>),
     Sealed(VersionInfo),
     /// A sealed layer with segments that no version uses any more.
     PartlyUnused {

@@ -407,7 +407,7 @@ impl Catalog {
                 freed_segments: get_freed_segments(),
             }
         } else if self.open.contains_key(&version) {
-            NodeVersion::Open
+            NodeVersion::Open(self.find_chain_end(version))
         } else if let Some(removal) = self.removals.get(&version) {
             NodeVersion::Removed(removal.clone(), get_freed_segments())
         } else if sealed_name.is_some_and(|name| self.find_view(name).is_ok()) {

@@ -161,7 +161,7 @@ fn publication_during_a_seal_prevents_its_commit() {
     assert_error(log.apply(commit), "changed during the seal");
     assert_eq!(
         log.catalog.get_node_version(version, None),
-        NodeVersion::Open
+        NodeVersion::Open(None)
     );
 }
 

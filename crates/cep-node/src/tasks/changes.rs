@@ -34,8 +34,9 @@ struct State {
     cursor: Option<CatalogCursor>,
     is_all_requested: bool,
     requested: BTreeSet<VersionId>,
-    /// The versions that the catalog has lost. The seal of any other version may replace them.
-    unknown: BTreeSet<VersionId>,
+    /// The versions that the seal of any other may affect: it may replace a lost one, or extend the chain
+    /// of an open one.
+    dependent: BTreeSet<VersionId>,
     /// The finished calls, oldest first: each one's version, and the leader at its start.
     unconfirmed: Vec<(VersionId, Option<u64>)>,
 }
@@ -98,16 +99,16 @@ impl ChangeTracker {
         self.has_request.notified().await;
         let mut state = self.state.lock();
         let mut versions = std::mem::take(&mut state.requested);
-        versions.append(&mut state.unknown);
+        versions.append(&mut state.dependent);
         match std::mem::take(&mut state.is_all_requested) {
             true => Scope::All,
             false => Scope::Versions(versions),
         }
     }
 
-    /// Adds `version`, which the catalog has lost, to the next request.
-    pub fn record_unknown(&self, version: VersionId) {
-        self.state.lock().unknown.insert(version);
+    /// Adds `version`, which the catalog has lost or which is an open child, to the next request.
+    pub fn record_dependent(&self, version: VersionId) {
+        self.state.lock().dependent.insert(version);
     }
 }
 
@@ -155,7 +156,7 @@ mod tests {
         let take_requested = || tracker.take_requested().now_or_never();
         assert_eq!(run_poll(&tracker, 1, None), Scope::All);
         assert_eq!(take_requested(), Some(Scope::All));
-        tracker.record_unknown(VersionId(9));
+        tracker.record_dependent(VersionId(9));
         run_poll(&tracker, 2, Some(&[]));
         assert_eq!(take_requested(), None);
         run_poll(&tracker, 2, Some(&[4]));

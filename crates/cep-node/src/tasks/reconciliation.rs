@@ -131,17 +131,21 @@ impl TaskRunner {
                 .await?;
                 self.records.request_deferred(Some(id));
             }
-            NodeVersion::Open if is_required => {
+            NodeVersion::Open(_) if is_required => {
                 self.write(move |writer| release_bindings(writer, id))
                     .await?;
             }
-            NodeVersion::Open | NodeVersion::Unknown => {
+            NodeVersion::Open(_) | NodeVersion::Unknown => {
                 if let Some(info) = bound {
                     warn_of_lost_version(&info);
                 }
-                let is_open = state == NodeVersion::Open;
-                if !is_open {
-                    self.changes.record_unknown(id);
+                let (is_open, chain_end) = match state {
+                    NodeVersion::Open(chain_end) => (true, chain_end),
+                    _ => (false, None),
+                };
+                self.store.update_chain_end(id, chain_end);
+                if !is_open || chain_end.is_some() {
+                    self.changes.record_dependent(id);
                 }
                 let describe = self.write(move |writer| describe_unsealed(writer, id, is_open));
                 return describe.await;

@@ -52,6 +52,14 @@ impl HolderStore {
         }
     }
 
+    /// Excludes from the unready segments of the open child `version` those before `end`, which other
+    /// seals have taken. Without `end`, the catalog has lost that version, so none is unready.
+    pub fn update_chain_end(&self, version: VersionId, end: Option<ChainEnd>) {
+        if let Some(known) = self.open_children.lock().get_mut(&version) {
+            known.segment_count = end.map_or(SegmentId::MAX, |end| end.segment_count);
+        }
+    }
+
     /// Returns the first segment of the `version` of a pull that may be in a publication which the node has yet to bind.
     /// Call it before looking a segment up: a binding adds its segments before it changes the result.
     pub(super) fn find_unready_segment(&self, version: VersionId) -> Option<SegmentId> {
