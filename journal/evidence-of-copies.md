@@ -26,7 +26,7 @@ A node reports the identity of its pinned file only when it is leaving, so a pub
 The draining node is asked for its files only if another node has reported a published file, and answers without touching those files, which may block.
 While it runs and has not answered, no published file counts. My first plan applied that to a dead node too, which would have copied all its replicated bytes for a drain that must fail anyway.
 That exemption was too wide: it also covered the removal of *another* node's copy, so [stopping a drained node](bugs/110-stopped-drained-node.md) let its file count again.
-Now a dead or forgotten leaving holder excludes all published files from such a removal. Storing its file identities in the log would be exact, but needs a new format and an entry for each file.
+Now a dead or forgotten leaving holder excludes all published files from such a removal. The log has since gained [its file identities](bugs/110-status-counts-excluded-copies.md), for the counts that add copies. A removal keeps the stricter rule, since that record may be missing.
 The cost: for the segments of such a holder, a drain copies bytes that other nodes publish, and repair keeps a surplus copy. That includes a forgotten node that was never drained, which the list of nodes does not distinguish.
 
 ## Drains

@@ -15,6 +15,7 @@ use crate::copy_policy::NodePolicy;
 use crate::publication::{
     ChainEnd, LayoutHash, PartNumber, PublicationId, Task, TaskId, TaskResult,
 };
+use crate::published_files::PublishedFiles;
 use crate::replication::{
     BatchPage, CopyReport, DrainId, Holding, PinnedTotals, RangeSummary, ReplicationCall,
 };
@@ -559,5 +560,12 @@ pub enum CatalogCommand {
     RecordRepublishedSegments {
         version: VersionId,
         segments: RangeSet,
+    },
+    /// Replaces one page of the files that `node` publishes of a sealed layer, if it is draining.
+    RecordDrainedFiles {
+        version: VersionId,
+        node: NodeId,
+        page_index: u32,
+        files: PublishedFiles,
     },
 }

@@ -6,12 +6,42 @@ use cep_layout::{RangeSet, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use crate::encode_into;
-use crate::replication::FileIdentity;
 
 /// Further files are left out. One takes about 7 bytes.
 pub const MAX_PUBLISHED_FILE_BYTES: usize = 8 << 20;
 
+/// Identifies a file on all hosts that mount its file system, whose device numbers differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileIdentity {
+    pub inode: u64,
+    /// Milliseconds since the epoch, if known. Unlike the other timestamps, it never changes.
+    pub birth_time: Option<u64>,
+    /// Known only for a local file system. A client of a shared one cannot tell that of the server.
+    pub filesystem_uuid: Option<u128>,
+}
+
+impl FileIdentity {
+    /// Returns the least identity with `inode`, which may equal all others with it.
+    pub fn from_inode(inode: u64) -> Self {
+        Self {
+            inode,
+            birth_time: None,
+            filesystem_uuid: None,
+        }
+    }
+
+    /// Returns whether nothing shows that `other` is another file.
+    pub fn may_equal(&self, other: &Self) -> bool {
+        let times = self.birth_time.zip(other.birth_time);
+        let uuids = self.filesystem_uuid.zip(other.filesystem_uuid);
+        self.inode == other.inode
+            && times.is_none_or(|(own, other)| own == other)
+            && uuids.is_none_or(|(own, other)| own == other)
+    }
+}
+
 /// Runs of segments, each with its file. The list stays encoded, since it may have a million entries.
+/// The replicated log stores this encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PublishedFiles {
     entries: Vec<u8>,

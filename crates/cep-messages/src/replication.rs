@@ -15,6 +15,8 @@ use cep_layout::{
 use serde::{Deserialize, Serialize};
 
 use crate::access::AccessChange;
+pub use crate::published_files::FileIdentity;
+use crate::published_files::PublishedFiles;
 use crate::repair::{PinnedBinding, SettingsChange};
 
 /// A segment lies within one aligned window of this many groups.
@@ -82,6 +84,13 @@ pub enum ReplicationCall {
         published: RangeSet,
         /// The copies of `--appendable`. Like pinned ones, they make a removal need a confirmation.
         preserved: RangeSet,
+    },
+    /// From the draining `node`, one page of the files in which it has published segments: `Done`.
+    RecordDrainedFiles {
+        version: VersionId,
+        node: NodeId,
+        page_index: u32,
+        files: PublishedFiles,
     },
     /// Converts [group keys](get_group_keys) to file ranges: `Ranges`.
     DescribeGroups { version: VersionId, keys: RangeSet },
@@ -295,45 +304,20 @@ impl CopyReport {
     /// where an append may rewrite them.
     pub fn exclude_rewritable_copies(&mut self, rewritable_segments: &RangeSet) {
         let keys = get_group_keys(&rewritable_segments.subtract(&self.preserved_segments));
+        self.exclude_published_keys(&keys);
+    }
+
+    /// Adds to `uncounted_keys` those of `keys` that the node has not pinned.
+    pub fn exclude_published_keys(&mut self, keys: &RangeSet) {
         if !keys.is_empty() {
             let published: RangeSet = self.published_keys.values().flatten().collect();
-            self.uncounted_keys = self.uncounted_keys.union(&published.intersect(&keys));
+            self.uncounted_keys = self.uncounted_keys.union(&published.intersect(keys));
         }
     }
 
     /// Returns whether the node lacks keys that a source may have which it could not reach.
     pub fn has_failed_download(&self) -> bool {
         !self.missing_keys.is_empty() && !self.unreachable_sources.is_empty()
-    }
-}
-
-/// Identifies a file on all hosts that mount its file system, whose device numbers differ.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FileIdentity {
-    pub inode: u64,
-    /// Milliseconds since the epoch, if known. Unlike the other timestamps, it never changes.
-    pub birth_time: Option<u64>,
-    /// Known only for a local file system. A client of a shared one cannot tell that of the server.
-    pub filesystem_uuid: Option<u128>,
-}
-
-impl FileIdentity {
-    /// Returns the least identity with `inode`, which may equal all others with it.
-    pub fn from_inode(inode: u64) -> Self {
-        Self {
-            inode,
-            birth_time: None,
-            filesystem_uuid: None,
-        }
-    }
-
-    /// Returns whether nothing shows that `other` is another file.
-    pub fn may_equal(&self, other: &Self) -> bool {
-        let times = self.birth_time.zip(other.birth_time);
-        let uuids = self.filesystem_uuid.zip(other.filesystem_uuid);
-        self.inode == other.inode
-            && times.is_none_or(|(own, other)| own == other)
-            && uuids.is_none_or(|(own, other)| own == other)
     }
 }
 

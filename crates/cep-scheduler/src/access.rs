@@ -94,6 +94,7 @@ impl Right {
                 | ReplicationCall::ListLayers { .. }
                 | ReplicationCall::RecordStoredCopies(_)
                 | ReplicationCall::RecordCopies { .. }
+                | ReplicationCall::RecordDrainedFiles { .. }
                 | ReplicationCall::ChangeSettings { .. }
                 | ReplicationCall::ListSettings { .. },
             ) => return None,

@@ -15,6 +15,8 @@ mod chain_tests;
 mod chains;
 mod changes;
 mod datasets;
+mod drained_files;
+mod exclusions;
 mod format_1;
 mod format_2;
 mod format_3;
@@ -55,6 +57,8 @@ use serde::{Deserialize, Serialize};
 pub use assembly::Assembly;
 use chain_table::ChainTable;
 pub use chain_table::{OpenChild, SharedChain};
+pub use exclusions::CopyExclusions;
+use exclusions::DrainedFiles;
 pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
 pub(crate) use format_3::CatalogV3;
@@ -100,6 +104,7 @@ pub struct Catalog {
     /// The segments of each layer that an append rewrites in the published files.
     preserved: BTreeMap<VersionId, Arc<RangeSet>>,
     inheritance: InheritanceTable,
+    drained_files: BTreeMap<VersionId, Arc<DrainedFiles>>,
     #[serde(skip)]
     changes: RecentChanges,
 }
@@ -271,6 +276,12 @@ impl Catalog {
                 self.require_open(version)?;
                 (self.inheritance.republished_segments).insert(version, segments.into());
             }
+            CatalogCommand::RecordDrainedFiles {
+                version,
+                node,
+                page_index,
+                files,
+            } => self.record_drained_files(version, (node, page_index), files)?,
             CatalogCommand::AddReplica {
                 version,
                 node,
@@ -533,6 +544,7 @@ impl Catalog {
             manifest,
             placement,
             unused_segments: Arc::default(),
+            exclusions: CopyExclusions::default(),
         };
         self.sealed.insert(version, sealed);
         self.record_change(version);

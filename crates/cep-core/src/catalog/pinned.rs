@@ -123,6 +123,7 @@ impl Catalog {
 
     pub(crate) fn end_drain(&mut self, node: NodeId) {
         self.drains.remove(&node);
+        self.forget_drained_files(node);
     }
 
     /// Places copies that `node` stores on it, whether or not it is draining.

@@ -20,11 +20,6 @@ impl Catalog {
         layers.into_iter().filter_map(find_segments).collect()
     }
 
-    /// Returns the preserved segments of `layer`, if it has any.
-    pub fn get_preserved_segments(&self, layer: VersionId) -> Option<&RangeSet> {
-        self.preserved.get(&layer).map(Arc::as_ref)
-    }
-
     /// Returns those `segments` of `layer` that are not recorded as preserved.
     pub fn subtract_preserved(&self, layer: VersionId, segments: &RangeSet) -> RangeSet {
         let recorded = self.preserved.get(&layer);

@@ -154,6 +154,7 @@ impl Catalog {
     fn record_removal(&mut self, id: VersionId, deletes_pinned_copies: bool) {
         let layer = self.sealed.remove(&id);
         self.preserved.remove(&id);
+        self.drained_files.remove(&id);
         if let (Some(layer), Some((root, index))) = (&layer, self.chains.positions.get(&id)) {
             let members =
                 Arc::make_mut(self.chains.members.get_mut(root).expect("the chain exists"));

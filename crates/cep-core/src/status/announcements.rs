@@ -59,8 +59,13 @@ pub(super) fn combine_in_windows<'a>(
 ) -> VersionCopies<'a> {
     let (manifest, placement) = (&*sealed.manifest, &sealed.placement);
     let holders = placement.list_holders().into_iter();
-    let announced =
-        holders.filter_map(|node| Some((node, announcements.get(&node)?.get(sealed.info.id)?)));
+    let announced = holders.filter_map(|node| {
+        let mut holdings = announcements.get(&node)?.get(sealed.info.id)?;
+        // Like a copy in memory, an excluded one is readable and nothing to rely on.
+        let excluded = sealed.exclusions.find_excluded_segments(node, &holdings);
+        holdings.volatile_segments = holdings.volatile_segments.union(&excluded);
+        Some((node, holdings))
+    });
     let combine = |window: Range<SegmentId>, holders: &mut dyn Iterator<Item = (_, Holdings)>| {
         let placed = placement.group_by_holder(window);
         let all_holdings = Vec::from_iter(holders.filter_map(|(node, holdings)| {

@@ -14,7 +14,7 @@ use cep_messages::holdings_table::HoldingsTable;
 use super::announcements::{Announcements, combine_announcements, iter_unannounced};
 use super::children::{ChainChildren, ChainCount, SharedChildTotals};
 use super::copy_summary::{CopySummary, CopyTotals};
-use crate::catalog::SealedVersion;
+use crate::catalog::{CopyExclusions, SealedVersion};
 use crate::leader::Observation;
 
 type SharedSummary = Arc<OnceLock<CopySummary>>;
@@ -25,6 +25,7 @@ pub(super) type VersionCounts = (SharedSummary, Option<SharedChildTotals>);
 struct Entry {
     placement: Weak<Placement>,
     unused_count: u64,
+    exclusions: CopyExclusions,
     has_map: bool,
     has_runs: bool,
     summary: SharedSummary,
@@ -68,6 +69,7 @@ impl CopyCache {
             let entry = previous.remove(&id).filter(|entry| {
                 entry.placement.ptr_eq(&placement)
                     && entry.unused_count == unused_count
+                    && entry.exclusions == sealed.exclusions
                     && entry.has_map >= has_map
                     && entry.has_runs >= has_runs
                     && !changed.contains(&id)
@@ -75,6 +77,7 @@ impl CopyCache {
             let entry = entry.unwrap_or_else(|| Entry {
                 placement,
                 unused_count,
+                exclusions: sealed.exclusions.clone(),
                 has_map,
                 has_runs,
                 summary: Arc::default(),

@@ -374,7 +374,7 @@ fn select_versions(state: &ClusterState) -> (Vec<VersionStatus>, Vec<SealedVersi
                     .copy_count,
                 below_target_bytes: None,
             };
-            (status, sealed.clone())
+            (status, state.catalog.clone_with_exclusions(sealed))
         })
         .unzip()
 }

@@ -171,6 +171,7 @@ fn assert_windows_agree(manifest: &Manifest, all_holdings: &[Holdings]) {
     let nodes = (0..all_holdings.len() as u64).map(NodeId);
     let sealed = SealedVersion {
         unused_segments: Default::default(),
+        exclusions: Default::default(),
         info: manifest.get_version_info(VERSION, "ocean@v1".parse().unwrap()),
         manifest: Arc::new(manifest.clone()),
         placement: Arc::new(

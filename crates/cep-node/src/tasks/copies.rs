@@ -187,13 +187,36 @@ impl TaskRunner {
         let published = self.store.list_published_segments(id, includes_unserved);
         let is_complete = published == self.store.list_published_segments(id, true);
         if includes_unserved || recorded.as_ref() != Some(&published) {
-            match self.record_copies(version, pinned, published.clone()).await {
+            let record = async {
+                self.record_copies(version, pinned, published.clone())
+                    .await?;
+                self.record_drained_files(id).await
+            };
+            match record.await {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
                 result => result?,
             }
         }
         self.records
             .finish_record(id, (!is_complete).then_some(published));
+        Ok(())
+    }
+
+    /// Keeps the published files of a draining node from counting on other nodes, also once it is down.
+    async fn record_drained_files(&self, version: VersionId) -> Result<(), Error> {
+        if !self.is_draining() {
+            return Ok(());
+        }
+        for (page_index, files) in (0..).zip(self.store.list_published_pages(version)) {
+            let call = ReplicationCall::RecordDrainedFiles {
+                version,
+                node: self.node,
+                page_index,
+                files,
+            };
+            let reply = self.client.call_catalog(call.into());
+            self.changes.track_call(&[version], reply).await?;
+        }
         Ok(())
     }
 

@@ -173,14 +173,17 @@ impl TaskRunner {
                 sleep(RETRY_DELAY).await;
                 continue;
             };
+            // A drain that is cancelled and started again has another revision, and no recorded files.
+            let is_new_drain =
+                policy.drain.is_some() && policy.drain != self.policy.get_current().drain;
             self.policy.follow_leader(policy);
             for (id, task) in tasks {
                 self.running.lock().entry(id).or_default();
                 enqueue(id, task);
             }
             let unconfirmed = match self.changes.finish_poll(poll, changes) {
-                Scope::All => self.store.list_held_versions(),
-                Scope::Versions(versions) => Vec::from_iter(versions),
+                Scope::Versions(versions) if !is_new_drain => Vec::from_iter(versions),
+                _ => self.store.list_held_versions(),
             };
             for version in unconfirmed {
                 self.records.request_record(version);

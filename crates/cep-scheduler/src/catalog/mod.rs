@@ -388,7 +388,9 @@ fn check_role(identity: &Identity, call: &CatalogCall) -> Result<(), CallError> 
             | ReplicationCall::ListBatches { .. }
             | ReplicationCall::ListSettings { .. }
             | ReplicationCall::GetRecords { .. } => return Ok(()),
-            ReplicationCall::RecordCopies { .. } => ("acting as a holder", Role::Node),
+            ReplicationCall::RecordCopies { .. } | ReplicationCall::RecordDrainedFiles { .. } => {
+                ("acting as a holder", Role::Node)
+            }
             ReplicationCall::RunCopyTask { task, .. } if task.action.is_deletion() => {
                 let message = "only the leader's automatic repair deletes copies";
                 return Err(CallError::Denied(message.to_owned()));

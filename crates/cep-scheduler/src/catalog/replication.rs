@@ -136,6 +136,25 @@ impl CatalogService {
                 self.record_copies(&version, node, &pinned, published, preserved)
                     .await
             }
+            ReplicationCall::RecordDrainedFiles {
+                version,
+                node,
+                page_index,
+                files,
+            } => {
+                self.check_node_owner(identity, node)?;
+                let page = (node, page_index);
+                if !(self.raft).read(|it| it.catalog.lacks_drained_files(version, page, &files)) {
+                    return Ok(CatalogReply::Done);
+                }
+                self.propose(CatalogCommand::RecordDrainedFiles {
+                    version,
+                    node,
+                    page_index,
+                    files,
+                })
+                .await
+            }
             ReplicationCall::DescribeGroups { version, keys } => {
                 let sealed = self.get_sealed(version).await?;
                 let summary = run_blocking(move || sealed.describe_groups(&keys));
@@ -189,11 +208,9 @@ impl CatalogService {
         };
         let error = match self.run_task(node, task).await {
             Ok(TaskOutput::Copies(mut report)) => {
-                self.raft.read(|state| {
-                    if let Some(segments) = state.catalog.get_preserved_segments(version) {
-                        report.exclude_rewritable_copies(segments);
-                    }
-                });
+                let exclusions =
+                    (self.raft).read(|state| state.catalog.get_copy_exclusions(version));
+                exclusions.apply_to_report(node, &mut report);
                 self.wait_until_bound(node, &info)
                     .await
                     .map_err(CallError::Failed)?;

@@ -109,7 +109,7 @@ impl Queue {
                     nodes: states.get(&settings.repair_delay)?.clone(),
                 };
                 let copies = repair.get_copies(sealed.info.id).cloned();
-                Some((sealed.clone(), copies, target))
+                Some((state.catalog.clone_with_exclusions(sealed), copies, target))
             }))
         });
         let mut previous_versions = std::mem::take(&mut self.versions);
@@ -131,7 +131,8 @@ impl Queue {
             let version = match previous {
                 Some(previous) => Version {
                     needs_scan: previous.needs_scan
-                        || !Arc::ptr_eq(&previous.sealed.placement, &sealed.placement),
+                        || !Arc::ptr_eq(&previous.sealed.placement, &sealed.placement)
+                        || previous.sealed.exclusions != sealed.exclusions,
                     sealed,
                     repair_copies: copies.unwrap_or_default(),
                     target,

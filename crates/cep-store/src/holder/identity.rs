@@ -14,6 +14,9 @@ use super::store::HolderStore;
 use super::version::HeldVersion;
 use crate::filesystem::{DurabilityCache, read_filesystem_uuid};
 
+/// The number of segments in one page of published files. Each takes at most about 50 bytes.
+const PAGE_SEGMENT_COUNT: usize = 16_384;
+
 /// What one operation has learned about the file systems that it has accessed.
 #[derive(Default)]
 pub(super) struct FilesystemCache {
@@ -50,6 +53,18 @@ impl HolderStore {
             }
         }
         files
+    }
+
+    /// Returns all files in which the node has published segments of `version`, in pages that fit in an
+    /// entry of the log. Accesses no file.
+    pub fn list_published_pages(&self, version: VersionId) -> Vec<PublishedFiles> {
+        let held = self.get_version(version);
+        let copies = held.iter().flat_map(|held| held.segments.values());
+        let files = (copies.filter(|copy| !copy.is_pinned()))
+            .map(|copy| (copy.bound.id, copy.get_file_identity()));
+        let files = Vec::from_iter(files);
+        let pages = files.chunks(PAGE_SEGMENT_COUNT);
+        pages.map(|page| page.iter().copied().collect()).collect()
     }
 
     /// Records the identity of the published file of `copy`, which has `metadata`. Returns whether it is new.
