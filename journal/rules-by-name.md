@@ -75,8 +75,8 @@ The leader computes them at most once a second. An agent does not know the diges
 
 - **Stored names without an owner.** The earlier releases did not record who published a version, so no rule can give it to the right credential. Denying all publishers would break every `cep rm` after an upgrade.
   The credential of `cep init` keeps the right, and the others need an owner first.
-- **A shared `node.toml`.** Hosts with one private key are one principal for TLS. A secret in each data directory could bind a node ID to its first host, but any node credential can still register a node and claim copies, so
-  it would not make a hostile node harmless. It was not built. A credential for each host gives that binding today.
+- **A shared `node.toml`.** Hosts with one private key are one principal for TLS. A [secret in each data directory](bugs/acc4-shared-credential-replaces-node.md) now binds a node ID to its first host.
+  Any node credential can still register a further node and claim copies, so that does not make a hostile node harmless.
 - **Leases.** A reader's statement that a holder has sent bytes renews that holder's lease. It exists for a holder that reaches no scheduler, and a false one only turns status 3 into 4. A proof signed by the holder was not built.
 - **The status page and pings** have no authentication. The page listens on loopback, and has no file name of a restricted dataset. A ping avoids TLS because handshakes fill slow links.
 - **Revocations** are not signed, so those that a restore has lost stay on the nodes that know them, and must be repeated.

@@ -10,4 +10,4 @@
 
 **Test.** `credentials/idle_client_of_agent_reads_removed_version.py` and `running_client_stops_reading_a_removed_version_whose_bytes_are_shared`.
 
-ACC2, ACC3 and ACC4 are open. That entry describes them too: a first list while a node is down, a lost rule that no peer knows, and a shared `node.toml`.
+ACC2 and ACC3 are open. That entry describes them too: a first list while a node is down, and a lost rule that no peer knows.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use cep_layout::{NodeId, PeerId};
+use cep_messages::node_secret::SecretHash;
 use cep_messages::session::{CallError, HolderRegistration, InstanceId};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,34 @@ impl NodeRecord {
              it and run `cep forget-node {node}`",
             self.owner
         )))
+    }
+}
+
+/// The secret of each registered node that has sent one. Earlier releases have none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeSecrets(BTreeMap<NodeId, SecretHash>);
+
+impl NodeSecrets {
+    /// Refuses a caller whose `secret` is not the one that `node` has registered.
+    pub fn check_secret(&self, node: NodeId, secret: Option<SecretHash>) -> Result<(), CallError> {
+        if self
+            .0
+            .get(&node)
+            .is_none_or(|&expected| secret == Some(expected))
+        {
+            return Ok(());
+        }
+        Err(CallError::Denied(format!(
+            "node {node} was registered from a data directory with other files in `secret`; if this \
+             directory replaces that one, stop the other node and run `cep forget-node {node}`"
+        )))
+    }
+
+    pub(crate) fn set_secret(&mut self, node: NodeId, secret: Option<SecretHash>) {
+        match secret {
+            Some(secret) => self.0.insert(node, secret),
+            None => self.0.remove(&node),
+        };
     }
 }
 

@@ -18,7 +18,7 @@ use crate::access::{AccessState, ChangeContext, describe_change};
 use crate::catalog::Catalog;
 use crate::copy_policy::{CopyPolicy, PolicyChange};
 use crate::modification_times::{ModificationTimes, TimeChange};
-use crate::nodes::NodeTable;
+use crate::nodes::{NodeSecrets, NodeTable};
 use crate::operations::OperationTable;
 use crate::requests::RequestTable;
 pub use format_1::ClusterStateV1;
@@ -38,6 +38,7 @@ pub struct ClusterState {
     pub operations: OperationTable,
     modification_times: ModificationTimes,
     pub copy_policy: CopyPolicy,
+    pub node_secrets: NodeSecrets,
 }
 
 impl ClusterState {
@@ -72,8 +73,25 @@ impl ClusterState {
                 .nodes
                 .register(PeerId(log_index), owner, instance, registration)
                 .map(Applied::Registered),
+            Command::RegisterNodeWithSecret {
+                owner,
+                instance,
+                registration,
+                secret,
+            } => {
+                let node = registration.node;
+                if let Some(record) = self.nodes.get(node) {
+                    record.check_owner(node, &owner)?;
+                }
+                self.node_secrets.check_secret(node, secret)?;
+                let peer =
+                    (self.nodes).register(PeerId(log_index), owner, instance, registration)?;
+                self.node_secrets.set_secret(node, secret);
+                Ok(Applied::Registered(peer))
+            }
             Command::ForgetNode(node) => {
                 self.nodes.remove(node);
+                self.node_secrets.set_secret(node, None);
                 self.catalog.end_drain(node);
                 Ok(Applied::Done)
             }
@@ -184,6 +202,7 @@ impl ClusterState {
             }
             Change::ForgetNode(node) => {
                 self.nodes.remove(node);
+                self.node_secrets.set_secret(node, None);
                 Ok(Applied::Done)
             }
             Change::MergeNodePolicy(node, stored) => {

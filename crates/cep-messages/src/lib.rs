@@ -13,6 +13,7 @@ pub mod epoch;
 pub mod holdings_table;
 pub mod liveness;
 pub mod log;
+pub mod node_secret;
 pub mod operation;
 pub mod part_list;
 pub mod publication;

@@ -10,6 +10,7 @@ use crate::access::{AccessChange, Grant, GrantRevision};
 use crate::call_error::CallError;
 use crate::catalog::{CatalogCommand, CatalogReply};
 use crate::copy_policy::NodePolicy;
+use crate::node_secret::SecretHash;
 use crate::operation::OperationId;
 use crate::repair::SettingsChange;
 use crate::revocation::UnixMilliseconds;
@@ -75,6 +76,13 @@ pub enum Command {
         /// The number of the leader's epoch.
         epoch_number: u64,
         change: Change,
+    },
+    /// Like [`Self::RegisterNode`]. Later registrations of that node need the same `secret`.
+    RegisterNodeWithSecret {
+        owner: String,
+        instance: InstanceId,
+        registration: HolderRegistration,
+        secret: Option<SecretHash>,
     },
 }
 

@@ -23,6 +23,7 @@ use crate::dispatch::{StageCommand, UploadLoad, WorkerCommand, WorkerReport};
 use crate::epoch::Epoch;
 use crate::holdings_table::HoldingsTable;
 use crate::liveness::{ListChunk, LivenessQuery, LivenessReply, NodeHeartbeat};
+use crate::node_secret::NodeSecret;
 use crate::operation::Attempt;
 use crate::removals::RemovalChecksums;
 use crate::revocation::Revocations;
@@ -73,6 +74,8 @@ pub enum ToScheduler {
     /// Answers a leader's whole table with the grants that it lacks, as after a restore. The leader adopts
     /// their later fields, and sends its own grant in place of an outdated one.
     OfferGrants(GrantList),
+    /// The first message of a node. No connection without it may act for that node.
+    NodeSecret(NodeSecret),
 }
 
 /// A message from a scheduler to a peer or command.

@@ -92,6 +92,7 @@ async fn serve_store(
 ) -> Result<(), Error> {
     let (NodeIdentity { node, port }, listener) = establish_identity(&directory, &options.peer)?;
     directory.bind_to_cluster(&config.parse_authority().map_err(Error::invalid)?)?;
+    let secret = directory.establish_secret()?;
     let _revocations = revocations::persist_revocations(&directory, &endpoint);
     let grant_file = grants::GrantFile::load(directory.clone(), endpoint.grants().clone());
     let _grants = grant_file.clone().start_storing();
@@ -101,7 +102,7 @@ async fn serve_store(
         .map_err(|error| Error::failed("start the thread of the absence list", error))?;
     let _monitor = start_monitor(store.clone())?;
 
-    let client = SchedulerClient::with_endpoint(config, endpoint.clone())
+    let client = SchedulerClient::for_node(config, endpoint.clone(), secret)
         .with_location(options.peer.location.clone());
     let epoch_file = EpochFile::new(&client, directory.root());
     epoch_file.load();

@@ -101,6 +101,10 @@ impl Sessions {
             Box::pin(self.0.raft.wait_for_read_barrier()).await?;
             check_right()?;
         }
+        // The calls of other roles fail for that reason.
+        if identity.role == Role::Node {
+            (self.0.raft).read(|state| client.check_node_call(state, &call))?;
+        }
         let get_route = || route.expect("a call that attaches a session has its route");
         match call {
             Call::Register {
@@ -111,7 +115,7 @@ impl Sessions {
             } => {
                 authorize_session(identity, &registration)?;
                 let (session, command) = self
-                    .register(identity, instance, registration, location)
+                    .register(client, instance, registration, location)
                     .await?;
                 let attachment = PendingAttachment {
                     route: get_route(),
@@ -189,7 +193,7 @@ impl Sessions {
     /// that must be committed, whose result is the incarnation of the session.
     async fn register(
         &self,
-        identity: &Identity,
+        client: &Client,
         instance: InstanceId,
         registration: Registration,
         location: Location,
@@ -197,6 +201,7 @@ impl Sessions {
         if !self.0.raft.get_leadership().is_serving {
             return Err(describe_not_serving());
         }
+        let identity = &client.identity;
         let owner = identity.name.clone();
         let session = match registration {
             Registration::Worker(worker) => {
@@ -214,10 +219,11 @@ impl Sessions {
                 return Ok((RequestedSession::Worker(attachment), Some(command)));
             }
             Registration::Holder(ref holder) => {
-                let command = Command::RegisterNode {
+                let command = Command::RegisterNodeWithSecret {
                     owner,
                     instance,
                     registration: holder.clone(),
+                    secret: client.node_secret.get().copied(),
                 };
                 match Box::pin(self.0.raft.propose(command)).await? {
                     Applied::Registered(peer) => {

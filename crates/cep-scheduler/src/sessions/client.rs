@@ -1,10 +1,11 @@
 //! The sending side of a client's connection, and the route to one of its sessions.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use cep_core::leader::{DownloadSlot, SessionId};
+use cep_messages::node_secret::SecretHash;
 use cep_messages::session::{CallError, CallId, FromScheduler, Reply, SessionKey};
 use cep_transport::Identity;
 use parking_lot::Mutex;
@@ -55,6 +56,7 @@ impl Caller {
 pub(super) struct Client {
     pub identity: Identity,
     pub address: SocketAddr,
+    pub node_secret: OnceLock<SecretHash>,
     pub(super) queue: mpsc::Sender<Outgoing>,
     pub(super) overflow: Notify,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use cep_core::heartbeats::LEASE_TIMEOUT;
@@ -13,7 +13,7 @@ use cep_messages::session::{
     MAX_QUEUED_MESSAGES, NO_SESSION, Notice, STANDBY_HEARTBEAT_INTERVAL, Subject, ToScheduler,
 };
 use cep_transport::{
-    Connection, Error, FrameReader, Role, SharedStream, read_unless_idle, set_path_timeout,
+    Connection, Error, FrameReader, SharedStream, read_unless_idle, set_path_timeout,
     write_with_announcements,
 };
 use futures_util::FutureExt;
@@ -54,6 +54,7 @@ pub(super) async fn serve_connection(
     let client = Arc::new(Client {
         identity,
         address,
+        node_secret: OnceLock::new(),
         queue,
         overflow: Notify::new(),
     });
@@ -105,6 +106,14 @@ async fn read_messages(
     let mut cancellable_calls = BTreeMap::<_, AbortHandle>::new();
     let (liveness, mut watches, mut node) = (&sessions.0.liveness, Watches::default(), None);
     let mut lists = ListAssembler::default();
+    let mut verified_node = None;
+    let mut is_node = |node| {
+        if verified_node != Some(node) {
+            let is_verified = sessions.0.raft.read(|state| client.is_node(state, node));
+            verified_node = is_verified.then_some(node);
+        }
+        verified_node.is_some()
+    };
     loop {
         match read_within_lease(sessions, client, reader, &table, node).await? {
             ToScheduler::Call { id, call } => {
@@ -135,8 +144,7 @@ async fn read_messages(
                     stream.with_socket(|socket| set_path_timeout(socket, None))?;
                 }
                 // One connection adds at most one entry to the table.
-                if client.identity.role == Role::Node
-                    && *node.get_or_insert(heartbeat.node) == heartbeat.node
+                if is_node(heartbeat.node) && *node.get_or_insert(heartbeat.node) == heartbeat.node
                 {
                     let (time, versions) = liveness.handle_heartbeat(heartbeat);
                     if heartbeat.needs_clock {
@@ -152,7 +160,7 @@ async fn read_messages(
                 }
             }
             ToScheduler::Absences(chunk) => {
-                if let Some(node) = node.filter(|_| client.identity.role == Role::Node)
+                if let Some(node) = node.filter(|&node| is_node(node))
                     && let Some(list) = lists.add_chunk(&chunk)
                 {
                     liveness.handle_list(node, list);
@@ -185,6 +193,7 @@ async fn read_messages(
                     drop(slot);
                 });
             }
+            ToScheduler::NodeSecret(secret) => _ = client.node_secret.set(secret.compute_hash()),
             ToScheduler::Close(key) => {
                 table.close_session(key);
                 watches.remove_watch(key);

@@ -13,6 +13,7 @@ mod connection;
 mod grants;
 mod leader_thread;
 mod liveness;
+mod node_secrets;
 mod outbox;
 mod request_queue;
 mod revocation;

@@ -13,7 +13,8 @@ use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use cep_messages::session::{IDLE_TIMEOUT, Leadership, MAX_FRAME_BYTES};
+use cep_messages::node_secret::NodeSecret;
+use cep_messages::session::{IDLE_TIMEOUT, Leadership, MAX_FRAME_BYTES, ToScheduler};
 use cep_transport::tunnel::open_tunnel;
 use cep_transport::{Connection, Endpoint, Error, SchedulerAddress, Service, open_socket};
 use futures_util::FutureExt;
@@ -58,6 +59,8 @@ pub struct ReplicaAddresses {
     endpoint: Endpoint,
     configured: Vec<SchedulerAddress>,
     service: Service,
+    /// Set for a node.
+    pub(super) node_secret: Option<NodeSecret>,
     /// For each replica, the addresses that another process of this host knows, the most probable first.
     forwarded: Mutex<Vec<Vec<String>>>,
     known_epoch: KnownEpoch,
@@ -78,6 +81,7 @@ impl ReplicaAddresses {
         Self {
             endpoint,
             service,
+            node_secret: None,
             forwarded: Mutex::new(vec![Vec::new(); configured.len()]),
             known_epoch: KnownEpoch::default(),
             announcements: watch::Sender::new(vec![Leadership::default(); configured.len()]),
@@ -152,6 +156,19 @@ impl ReplicaAddresses {
         let mut silent_followers = self.silent_followers.lock();
         silent_followers.retain(|&other| other != follower);
         silent_followers.extend(is_silent.then_some(follower));
+    }
+
+    /// Sends the secret of a node as the first message of `connection`.
+    pub(super) async fn send_node_secret(&self, connection: &mut Connection) -> Result<(), Error> {
+        match self.node_secret {
+            Some(secret) => {
+                connection
+                    .writer
+                    .send(&ToScheduler::NodeSecret(secret))
+                    .await
+            }
+            None => Ok(()),
+        }
     }
 
     /// Like [`Self::connect`], for large messages. Also returns the minimum duration of a tunnel.

@@ -298,6 +298,9 @@ pub(super) async fn run_link(
         Ok(connected) => connected,
         Err(error) => return error,
     };
+    if let Err(error) = addresses.send_node_secret(&mut connection).await {
+        return error;
+    }
     let endpoint = addresses.endpoint();
     let direct_path = async {
         sleep(min_tunnel_duration).await;

@@ -165,6 +165,7 @@ impl ReplicaAddresses {
         get_heartbeat: &(dyn Fn() -> Option<NodeHeartbeat> + Sync),
         list_absences: &impl Fn(VersionId) -> F,
     ) -> Result<Infallible, Error> {
+        self.send_node_secret(&mut replica.connection).await?;
         let Connection { reader, writer, .. } = &mut replica.connection;
         let mut direct_path = std::pin::pin!(self.wait_for_direct_path(index));
         let mut ticks = interval(NODE_HEARTBEAT_INTERVAL);

@@ -26,6 +26,7 @@ use cep_core::heartbeats::LEASE_TIMEOUT;
 use cep_layout::{Hash, Location, VersionInfo, VersionName};
 use cep_messages::catalog::{CatalogCall, CatalogReply};
 use cep_messages::epoch::Epoch;
+use cep_messages::node_secret::NodeSecret;
 use cep_messages::operation::{Attempt, OperationId};
 use cep_messages::session::{Call, CallError, MAX_FRAME_BYTES, Reply};
 use cep_transport::{Config, Endpoint, GrantCoverage, SchedulerAddress, Service};
@@ -92,13 +93,24 @@ impl SchedulerClient {
     /// Starts to connect to the cluster of `config`. Must be called within a tokio runtime.
     pub fn new(config: &Config) -> Result<Self, Error> {
         let endpoint = Endpoint::new(config).map_err(Error::other)?;
-        Ok(Self::with_agent(config, endpoint, Service::Session, None))
+        Ok(Self::with_agent(
+            config,
+            endpoint,
+            Service::Session,
+            None,
+            None,
+        ))
     }
 
     /// Like [`Self::new`], for a node or an agent, whose connections have priority. `endpoint` was built from
     /// `config`.
     pub fn with_endpoint(config: &Config, endpoint: Endpoint) -> Self {
-        Self::with_agent(config, endpoint, Service::PrioritySession, None)
+        Self::with_agent(config, endpoint, Service::PrioritySession, None, None)
+    }
+
+    /// Like [`Self::with_endpoint`], for the node whose data directory has `secret`.
+    pub fn for_node(config: &Config, endpoint: Endpoint, secret: Option<NodeSecret>) -> Self {
+        Self::with_agent(config, endpoint, Service::PrioritySession, None, secret)
     }
 
     /// Like [`Self::new`], for a task. It reaches the leader through the agent of its host, if `options`
@@ -110,6 +122,7 @@ impl SchedulerClient {
             endpoint,
             Service::Session,
             Agent::new(config, options),
+            None,
         )
         .with_location(options.location.clone()))
     }
@@ -119,12 +132,11 @@ impl SchedulerClient {
         endpoint: Endpoint,
         service: Service,
         agent: Option<Agent>,
+        node_secret: Option<NodeSecret>,
     ) -> Self {
-        let addresses = Arc::new(ReplicaAddresses::new(
-            endpoint,
-            config.schedulers.clone(),
-            service,
-        ));
+        let mut addresses = ReplicaAddresses::new(endpoint, config.schedulers.clone(), service);
+        addresses.node_secret = node_secret;
+        let addresses = Arc::new(addresses);
         let direct_link_users = DirectLinkUsers::default();
         Self {
             view: discovery::start_discovery(

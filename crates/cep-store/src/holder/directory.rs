@@ -6,6 +6,7 @@
 //! | `incoming.lock` | node | shared by publishers, and exclusive while `incoming` is cleaned |
 //! | `authority` | node | the certificate of the cluster's authority |
 //! | `identity` | node | the node ID and the last port |
+//! | `secret/value{,.mirror}` | node | the proof that a connection comes from this directory |
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
 //! | `incoming/ID.marker` | publisher | the state of a publication that is not confirmed |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
@@ -40,7 +41,7 @@ use crate::io_error::IoContext;
 use crate::ownership::{find_foreign_file, is_empty_file, starts_with_record};
 
 /// The entries that a node writes to, except those of its [`DirectoryLock`] and its cache.
-const RESERVED_NAMES: [&str; 13] = [
+const RESERVED_NAMES: [&str; 14] = [
     "authority",
     "cluster-epoch",
     "cluster-epoch.mirror",
@@ -53,6 +54,7 @@ const RESERVED_NAMES: [&str; 13] = [
     "pinning.data",
     "pinning.trees",
     "revocations",
+    "secret",
     "versions",
 ];
 
@@ -105,7 +107,7 @@ impl NodeDirectory {
 
     /// Returns whether `path` is the root, or a directory that the node has created in it.
     pub(super) fn is_own_directory(&self, path: &Path) -> bool {
-        let names = ["cache", "incoming", "orphaned", "versions"];
+        let names = ["cache", "incoming", "orphaned", "secret", "versions"];
         path == self.root
             || names
                 .iter()

@@ -52,6 +52,7 @@ mod revocations;
 mod scan;
 mod scanned_file;
 mod scrub;
+mod secret;
 mod segment;
 mod self_test;
 mod source_file;

@@ -7,6 +7,7 @@ use cep_layout::{
 };
 use cep_messages::admin::{AdminCall, AdminReply, RequestState};
 use cep_messages::catalog::{CatalogCall, PublishRequest, SealId, SealOptions};
+use cep_messages::node_secret::NodeSecret;
 use cep_messages::publication::{PublicationId, TaskId, TaskOutput};
 use cep_messages::session::{
     Call, HolderRegistration, InstanceId, MAX_FRAME_BYTES, Outcome, Registration, Reply,
@@ -88,8 +89,8 @@ impl Fixture {
     }
 
     /// Returns each call that needs a particular role, with that role.
-    fn list_restricted_calls(&self) -> Vec<(Role, Call)> {
-        let (name, node, version) = (create_version_name(), NodeId(1), self.version);
+    fn list_restricted_calls(&self, node: NodeId) -> Vec<(Role, Call)> {
+        let (name, version) = (create_version_name(), self.version);
         let (holder, stage_id, address) = (PeerId(1), 1, ([127, 0, 0, 1], 0).into());
         let selection =
             Arc::new(Selection::new([SelectionItem::new(0, Some((0..1).into()))]).unwrap());
@@ -216,7 +217,7 @@ async fn every_role_is_denied_the_calls_of_the_other_roles() {
     for role in Role::ALL {
         let client = fixture.create_client(role, "bob");
         for (_, call) in fixture
-            .list_restricted_calls()
+            .list_restricted_calls(NodeId(1))
             .into_iter()
             .filter(|(permitted, _)| *permitted != role)
         {
@@ -276,6 +277,36 @@ async fn simultaneous_registrations_each_get_their_own_result() {
         );
         assert!(request.origin.is_some());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_connection_with_its_secret_acts_for_a_node() {
+    let fixture = Fixture::start().await;
+    let status = fixture.cluster.get_status();
+    let node = NodeId(u64::from_str_radix(status["nodes"][0]["id"].as_str().unwrap(), 16).unwrap());
+    let path = get_config_path(&fixture.cluster.get_path("cluster"), Role::Node);
+    let config = Config::load(path).unwrap();
+    for secret in [None, Some(NodeSecret([7; 32]))] {
+        let client = SchedulerClient::for_node(&config, Endpoint::new(&config).unwrap(), secret);
+        for (role, call) in fixture.list_restricted_calls(node) {
+            if let Call::Register {
+                registration: Registration::Holder(_),
+                ..
+            }
+            | Call::Reattach {
+                registration: Registration::Holder(_),
+                ..
+            }
+            | Call::Catalog(
+                CatalogCall::PollTasks { .. } | CatalogCall::CompleteTask { .. },
+                _,
+            ) = call
+            {
+                assert_denied(&client, role, call).await;
+            }
+        }
+    }
+    (fixture.cluster.cep("get ocean@v1 --output out")).expect_success();
 }
 
 #[tokio::test(flavor = "multi_thread")]
