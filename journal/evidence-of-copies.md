@@ -20,7 +20,7 @@ The status still counts a draining node's copy, since it is readable, and it has
 | Count no NFS, Lustre or FUSE file at all | A cluster on a shared file system would have no copy in its status, and a target of 2 would store 3 |
 | Count it, except as the reason to remove another copy | Chosen. A drain of a node on a shared file system now copies all its bytes, and needs a node with a local data directory or `--trust-volatile-storage` |
 
-What remains: `replicate` and the status take an s3fs or rclone view of the gateway for a copy. Nothing in such a file tells where it comes from. It causes no deletion.
+Nothing in a FUSE file tells where it comes from, so it has [a further rule](bugs/109-fuse-view-counts-as-copy.md) for `replicate` and the status.
 A node reports the identity of its pinned file only when it is leaving, so a publication of another node's `N.data` counts beside it.
 
 The draining node is asked for its files only if another node has reported a published file, and answers without touching those files, which may block.

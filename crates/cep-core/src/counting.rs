@@ -74,6 +74,24 @@ pub(crate) fn select_counted_units<S: UnitSet>(
         .collect()
 }
 
+/// Reduces the `counted` units of each copy, so that its `view_units` count only where nothing else does.
+pub(crate) fn discount_views<S: UnitSet>(
+    counted: &mut [S],
+    view_units: &[S],
+) -> Result<(), S::Error> {
+    let others = counted
+        .iter()
+        .zip(view_units)
+        .map(|(units, views)| units.try_subtract(views));
+    let mut covered = S::try_unite(others.collect::<Result<_, _>>()?)?;
+    for (units, views) in counted.iter_mut().zip(view_units) {
+        let counted_views = units.try_intersect(views)?;
+        *units = units.try_subtract(&counted_views.try_intersect(&covered)?)?;
+        covered = S::try_unite(vec![covered, counted_views])?;
+    }
+    Ok(())
+}
+
 /// Returns those of `units` that are in fewer than `count` of `sets`.
 pub(crate) fn find_scarce_units<'a>(
     units: RangeSet,

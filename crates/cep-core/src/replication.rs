@@ -22,7 +22,7 @@ use cep_messages::replication::{
 };
 use itertools::Itertools;
 
-use crate::counting::{Evidence, FileUse, select_counted_units};
+use crate::counting::{Evidence, FileUse, discount_views, select_counted_units};
 pub use counted::CountedCopies;
 use counted::CountedCopy;
 
@@ -49,6 +49,7 @@ struct VerifiedCopy {
     damaged_keys: RangeSet,
     untested_keys: RangeSet,
     uncounted_keys: RangeSet,
+    view_keys: RangeSet,
     has_unidentified_keys: bool,
     published_keys: FileKeys,
 }
@@ -98,6 +99,7 @@ impl BatchCopies {
                 Purpose::Replication => report.uncounted_keys.clone(),
                 Purpose::Removal(_) => report.uncounted_keys.union(&report.unidentified_keys),
             },
+            view_keys: get_group_keys(&report.view_segments),
             has_unidentified_keys: !report.unidentified_keys.is_empty(),
             published_keys: report.published_keys.clone(),
         };
@@ -111,6 +113,7 @@ impl BatchCopies {
                     (&mut copy.damaged_keys, earlier.damaged_keys),
                     (&mut copy.untested_keys, earlier.untested_keys),
                     (&mut copy.uncounted_keys, earlier.uncounted_keys),
+                    (&mut copy.view_keys, earlier.view_keys),
                 ] {
                     *current = current.union(&earlier.subtract(&keys));
                 }
@@ -292,7 +295,11 @@ impl BatchCopies {
             })
         });
         let uses = uses.sorted_by_key(|it| (it.file.inode, it.copy));
-        let Ok(counted) = select_counted_units(evidence, uses);
+        let Ok(mut counted) = select_counted_units(evidence, uses);
+        let views = Vec::from_iter(self.iter_eligible(nodes).map(|it| it.0.view_keys.clone()));
+        if views.iter().any(|keys| !keys.is_empty()) {
+            let Ok(()) = discount_views(&mut counted[leaving_count..], &views);
+        }
         let copies = (self.iter_eligible(nodes)).zip(counted.into_iter().skip(leaving_count));
         let copies = copies.map(|((copy, entry), counted_keys)| CountedCopy {
             node: copy.node,

@@ -297,6 +297,9 @@ pub struct Holdings {
     pub unlisted_segments: RangeSet,
     /// The segments that the holder serves only from memory. They count as no copy.
     pub volatile_segments: RangeSet,
+    /// The segments in published files on FUSE, which may be views of other copies. Unless the node is
+    /// their only publisher, they count only where no other copy does.
+    pub view_segments: RangeSet,
     pub published_files: PublishedFiles,
     /// The size of the groups that the holder stores but does not serve.
     pub damaged_bytes: u64,
@@ -312,6 +315,7 @@ impl Holdings {
             partial_segments: Vec::new(),
             unlisted_segments: RangeSet::new(),
             volatile_segments: RangeSet::new(),
+            view_segments: RangeSet::new(),
             published_files: PublishedFiles::default(),
             damaged_bytes: 0,
         }

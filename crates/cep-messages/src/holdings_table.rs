@@ -63,6 +63,7 @@ struct Faults {
     partial_segments: Vec<(SegmentId, Extent)>,
     unlisted_segments: RangeSet,
     volatile_segments: RangeSet,
+    view_segments: RangeSet,
     omitted_segments: RangeSet,
 }
 
@@ -181,6 +182,7 @@ impl FromIterator<Holdings> for HoldingsTable {
                 partial_segments: holdings.partial_segments,
                 unlisted_segments: holdings.unlisted_segments,
                 volatile_segments: holdings.volatile_segments,
+                view_segments: holdings.view_segments,
                 omitted_segments: std::mem::take(&mut holdings.published_files.omitted_segments),
             };
             let faults = (faults != Faults::default()).then(|| encode(&faults));
@@ -251,6 +253,7 @@ impl Row<'_> {
             partial_segments: faults.partial_segments,
             unlisted_segments: faults.unlisted_segments,
             volatile_segments: faults.volatile_segments,
+            view_segments: faults.view_segments,
             published_files,
             damaged_bytes: faults.damaged_bytes,
         })
@@ -321,6 +324,7 @@ mod tests {
             3 => holdings.unlisted_segments = (3..4).into(),
             4 => holdings.volatile_segments = (4..5).into(),
             5 => holdings.published_files.omitted_segments = (5..6).into(),
+            6 => holdings.view_segments = (6..7).into(),
             _ => {}
         }
         holdings

@@ -294,6 +294,8 @@ pub struct CopyReport {
     pub published_keys: BTreeMap<FileIdentity, RangeSet>,
     /// The segments of `published_keys` whose files are the node's own copies of `--appendable`.
     pub preserved_segments: Box<RangeSet>,
+    /// See [`Holdings::view_segments`](crate::dispatch::Holdings::view_segments).
+    pub view_segments: Box<RangeSet>,
     /// The pinned copies that the task has added, if repair may delete them.
     pub added_binding: Option<PinnedBinding>,
     pub deleted_bytes: u64,

@@ -65,13 +65,13 @@ class Passthrough(Operations):
     open, mkdir, rmdir, unlink, chmod = os.open, os.mkdir, os.rmdir, os.unlink, os.chmod
 
 
-def mount_view(root, mount_point):
+def mount_view(root, mount_point, invents_inodes=False):
     root.mkdir(exist_ok=True)
     mount_point.mkdir()
-    subprocess.Popen([sys.executable, "-B", __file__, root, mount_point])
+    subprocess.Popen([sys.executable, "-B", __file__, root, mount_point, *["--invent-inodes"] * invents_inodes])
     atexit.register(subprocess.run, ["umount", "--lazy", mount_point], capture_output=True)
     wait_until(mount_point.is_mount, "mount")
 
 
 if __name__ == "__main__":
-    FUSE(Passthrough(sys.argv[1]), sys.argv[2], foreground=True, use_ino=True, attr_timeout=0, entry_timeout=0)
+    FUSE(Passthrough(sys.argv[1]), sys.argv[2], foreground=True, use_ino="--invent-inodes" not in sys.argv, attr_timeout=0, entry_timeout=0)

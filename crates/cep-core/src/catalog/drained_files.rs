@@ -9,14 +9,13 @@ use cep_messages::session::CallError;
 use super::{Catalog, CopyExclusions, SealedVersion};
 
 impl Catalog {
-    pub fn get_copy_exclusions(&self, layer: VersionId) -> CopyExclusions {
-        let preserved_segments = self.preserved.get(&layer).cloned();
-        let pinned = (preserved_segments.iter()).flat_map(|_| self.iter_pinned(layer));
+    fn get_copy_exclusions(&self, layer: VersionId) -> CopyExclusions {
+        let pinned = self.iter_pinned(layer);
         CopyExclusions {
+            preserved_segments: self.preserved.get(&layer).cloned(),
             pinned_segments: pinned
                 .map(|(node, it)| (node, it.segments.clone()))
                 .collect(),
-            preserved_segments,
             drained_files: self.drained_files.get(&layer).cloned(),
         }
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
-use cep_layout::{NodeId, RangeSet, SegmentId};
+use cep_layout::{NodeId, Placement, RangeSet, SegmentId};
 use cep_messages::dispatch::Holdings;
 use cep_messages::published_files::PublishedFiles;
 use cep_messages::replication::{CopyReport, FileIdentity, get_group_keys, get_key_segments};
@@ -19,7 +19,7 @@ pub(super) type DrainedFiles = BTreeMap<(NodeId, u32), Arc<PublishedFiles>>;
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct CopyExclusions {
     pub(super) preserved_segments: Option<Arc<RangeSet>>,
-    /// If there are preserved segments, those that each node has in its data directory.
+    /// The segments that each node has in its data directory.
     pub(super) pinned_segments: BTreeMap<NodeId, Arc<RangeSet>>,
     pub(super) drained_files: Option<Arc<DrainedFiles>>,
 }
@@ -37,8 +37,29 @@ impl CopyExclusions {
         }
     }
 
-    /// Adds the keys that count as no copy to the `uncounted_keys` in the `report` of `node`.
-    pub fn apply_to_report(&self, node: NodeId, report: &mut CopyReport) {
+    /// Returns those `segments` that another node than `node` has published too, whether or not it is alive.
+    /// The file of a segment's only publisher precedes all other copies, so it is no view of one.
+    pub(crate) fn select_views(
+        &self,
+        placement: &Placement,
+        node: NodeId,
+        segments: &RangeSet,
+    ) -> RangeSet {
+        let has_other_publisher = |&id: &u64| {
+            let is_pinned =
+                |other| (self.pinned_segments.get(other)).is_some_and(|it| it.contains(id));
+            let mut holders = placement.get_holders(id as SegmentId).iter();
+            holders.any(|other| *other != node && !is_pinned(other))
+        };
+        let ids = segments.iter_within(0..placement.segment_classes().len() as u64);
+        let views = ids.flatten().filter(has_other_publisher);
+        views.map(|id| id..id + 1).collect()
+    }
+
+    /// Adds the keys that count as no copy to the `uncounted_keys` in the `report` of `node`, and restricts
+    /// its `view_segments`.
+    pub fn apply_to_report(&self, placement: &Placement, node: NodeId, report: &mut CopyReport) {
+        *report.view_segments = self.select_views(placement, node, &report.view_segments);
         if let Some(segments) = &self.preserved_segments {
             report.exclude_rewritable_copies(segments);
         }

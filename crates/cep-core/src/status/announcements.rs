@@ -64,6 +64,8 @@ pub(super) fn combine_in_windows<'a>(
         // Like a copy in memory, an excluded one is readable and nothing to rely on.
         let excluded = sealed.exclusions.find_excluded_segments(node, &holdings);
         holdings.volatile_segments = holdings.volatile_segments.union(&excluded);
+        holdings.view_segments =
+            (sealed.exclusions).select_views(placement, node, &holdings.view_segments);
         Some((node, holdings))
     });
     let combine = |window: Range<SegmentId>, holders: &mut dyn Iterator<Item = (_, Holdings)>| {
@@ -125,6 +127,7 @@ fn split_holdings(
             partial_segments: partial_segments.cloned().collect(),
             unlisted_segments: holdings.unlisted_segments.clip(ids.clone()),
             volatile_segments: holdings.volatile_segments.clip(ids.clone()),
+            view_segments: holdings.view_segments.clip(ids.clone()),
             published_files: files.into_iter().collect(),
             ..Holdings::new(holdings.version, holdings.segments.clip(ids.clone()))
         };

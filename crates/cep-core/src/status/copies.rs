@@ -13,7 +13,7 @@ use itertools::Itertools;
 
 use super::segment_copies::{SegmentCopies, SegmentHolder};
 use super::shared_files::SharedFiles;
-use crate::counting::{Evidence, select_counted_units};
+use crate::counting::{Evidence, discount_views, select_counted_units};
 
 /// The copies of a version, as consecutive runs of all its cells.
 pub(crate) struct VersionCopies<'a> {
@@ -364,7 +364,11 @@ fn list_count_changes(
         add_copy(1, list_served(durable.intersect(omitted)));
         add_copy(2, list_served(holdings.segments.subtract(&durable)));
     }
-    let Ok(counted) = select_counted_units(copies, shared_files.iter_cells(manifest));
+    let Ok(mut counted) = select_counted_units(copies, shared_files.iter_cells(manifest));
+    if all_holdings.iter().any(|it| !it.view_segments.is_empty()) {
+        let views = (all_holdings.iter()).map(|it| manifest.find_cells(&it.view_segments));
+        let Ok(()) = discount_views(&mut counted, &Vec::from_iter(views));
+    }
     counted.into_iter().for_each(|cells| add_copy(0, cells));
     steps
 }

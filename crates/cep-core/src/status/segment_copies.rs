@@ -8,7 +8,7 @@ use cep_messages::dispatch::Holdings;
 use cep_messages::repair::MAX_COPY_COUNT;
 use cep_messages::replication::FileIdentity;
 
-use crate::counting::{Evidence, FileUse, select_counted_units};
+use crate::counting::{Evidence, FileUse, discount_views, select_counted_units};
 
 /// Copies that consist of parts are counted up to this number, which bounds the work per holder. It
 /// exceeds every target, so that repair sees a surplus.
@@ -90,7 +90,15 @@ impl SegmentCopies {
             }));
         }
         files.sort_by_key(|it| (it.file.inode, it.copy));
-        let counted = select_counted_units(copies, files.into_iter())?;
+        let mut counted = select_counted_units(copies, files.into_iter())?;
+        let is_view = |it: &&SegmentHolder| it.holdings.view_segments.contains(segment.into());
+        if holders.iter().any(is_view) {
+            let views = holders.iter().map(|holder| match is_view(holder) {
+                true => everything.clone(),
+                false => Extent::EMPTY,
+            });
+            discount_views(&mut counted, &Vec::from_iter(views))?;
+        }
         for (holder, served) in holders.into_iter().zip(counted) {
             if served.is_empty() {
                 continue;

@@ -130,6 +130,7 @@ impl TaskRunner {
                 preserved_segments: Box::new(
                     store.list_preserved_segments(id).intersect(&segments),
                 ),
+                view_segments: Box::new(store.list_view_segments(id).intersect(&segments)),
                 ..store.report_copies(id, &segments, &skipped)
             };
             if is_draining {

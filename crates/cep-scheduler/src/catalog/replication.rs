@@ -208,9 +208,13 @@ impl CatalogService {
         };
         let error = match self.run_task(node, task).await {
             Ok(TaskOutput::Copies(mut report)) => {
-                let exclusions =
-                    (self.raft).read(|state| state.catalog.get_copy_exclusions(version));
-                exclusions.apply_to_report(node, &mut report);
+                let layer = self.raft.read(|state| {
+                    let layer = state.catalog.get_sealed(version)?;
+                    Some(state.catalog.clone_with_exclusions(layer))
+                });
+                if let Some(layer) = layer {
+                    (layer.exclusions).apply_to_report(&layer.placement, node, &mut report);
+                }
                 self.wait_until_bound(node, &info)
                     .await
                     .map_err(CallError::Failed)?;

@@ -38,7 +38,9 @@ pub(crate) enum Durability {
     Volatile,
     /// An overlay has layers that this process cannot reach, as in a container. No file has this value.
     Unknown,
-    /// A server or a FUSE process has the storage. It may be scratch space, or the disk of any host.
+    /// Like [`Self::Unidentified`], and a FUSE process may invent inode numbers for the files of others.
+    Fuse,
+    /// A server has the storage. It may be scratch space, or the disk of any host.
     Unidentified,
     Durable,
 }
@@ -71,6 +73,7 @@ impl DurabilityCache {
         let Some(mount_point) = self.get_mounts().find_local_mount_point(path) else {
             return match self.get_mounts().is_in_cep_mount(path) {
                 true => Durability::CepMount,
+                false if self.get_mounts().is_in_fuse_mount(path) => Durability::Fuse,
                 false => Durability::Unidentified,
             };
         };
@@ -106,6 +109,7 @@ impl DurabilityCache {
             libc::FUSE_SUPER_MAGIC if self.get_mounts().is_cep_device(device) => {
                 Durability::CepMount
             }
+            libc::FUSE_SUPER_MAGIC if major(device) == 0 => Durability::Fuse,
             libc::FUSE_SUPER_MAGIC => Durability::Unidentified,
             _ if DISK_MAGICS.contains(&filesystem_type)
                 || get_device_directory(device).exists() =>

@@ -29,6 +29,8 @@ struct Mount {
     id: String,
     /// Whether it has no server, which could block a system call.
     is_local: bool,
+    /// Whether it uses the FUSE protocol, and has no block device.
+    is_fuse: bool,
     /// The device number as `MAJOR:MINOR`, if it is a mount of `cep mount`.
     cep_device: Option<String>,
     options: String,
@@ -46,6 +48,7 @@ impl MountTable {
                 id: id.to_owned(),
                 is_local: LOCAL_TYPES.contains(&kind)
                     || !device.starts_with("0:") && kind != "fuseblk",
+                is_fuse: matches!(kind.split('.').next(), Some("fuse" | "virtiofs")),
                 cep_device: matches!((kind, source), ("fuse.cep", _) | ("fuse", "cep"))
                     .then(|| device.to_owned()),
                 options: options.to_owned(),
@@ -75,6 +78,11 @@ impl MountTable {
     /// Returns whether the mount above the canonical `path` is one of `cep mount`.
     pub(super) fn is_in_cep_mount(&self, path: &Path) -> bool {
         (self.find_mount(path)).is_some_and(|(_, mount)| mount.cep_device.is_some())
+    }
+
+    /// Returns whether the mount above the canonical `path` uses FUSE without a block device.
+    pub(super) fn is_in_fuse_mount(&self, path: &Path) -> bool {
+        (self.find_mount(path)).is_some_and(|(_, mount)| mount.is_fuse)
     }
 
     /// Returns whether `device` is the device number of a `cep mount`.

@@ -20,6 +20,7 @@ impl HeldVersion {
         };
         let mut holdings = Holdings::new(self.info.id, RangeSet::new());
         holdings.volatile_segments = self.list_volatile_segments();
+        holdings.view_segments = self.list_view_segments();
         holdings.published_files = self.list_published_files();
         let mut encoded_bytes = 0;
         let mut copies = self.segments.values().peekable();

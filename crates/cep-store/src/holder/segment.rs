@@ -71,6 +71,8 @@ pub(super) struct HeldSegment {
     pub is_volatile: AtomicBool,
     /// Whether the node cannot see what stores its file.
     pub is_unidentified: AtomicBool,
+    /// Whether it is a published file on FUSE, which may show another copy under another inode number.
+    pub may_be_view: AtomicBool,
     pub missing_since: MissingSince,
     /// Whether the last scrub has found its file changed, and could not sync it.
     pub is_unsynced: AtomicBool,
@@ -107,6 +109,7 @@ impl HeldSegment {
             known_file: Mutex::default(),
             is_volatile: AtomicBool::default(),
             is_unidentified: AtomicBool::default(),
+            may_be_view: AtomicBool::default(),
             missing_since: MissingSince::default(),
             is_unsynced: AtomicBool::default(),
             may_have_returned: AtomicBool::default(),

@@ -23,6 +23,11 @@ impl HolderStore {
         self.examine_all_mounts();
     }
 
+    /// Returns the segments of `version` whose files may be views of other copies.
+    pub fn list_view_segments(&self, version: VersionId) -> RangeSet {
+        (self.get_version(version)).map_or_else(RangeSet::new, |held| held.list_view_segments())
+    }
+
     pub(super) fn examine_all_mounts(&self) {
         let ids = self.list_held_versions().into_iter();
         for version in ids.filter_map(|id| self.get_version(id)) {
@@ -33,7 +38,7 @@ impl HolderStore {
     /// Fails if a pinned copy in the data directory would not count.
     pub fn check_durable_directory(&self) -> Result<(), HolderError> {
         match self.apply_trust(self.directory_durability) {
-            Durability::Durable | Durability::Unidentified => Ok(()),
+            Durability::Durable | Durability::Unidentified | Durability::Fuse => Ok(()),
             _ => Err(HolderError::VolatileDirectory(
                 self.directory.root().to_owned(),
             )),
@@ -88,7 +93,7 @@ impl HolderStore {
         }
     }
 
-    /// Returns whether the value has changed.
+    /// Returns whether its announcement has changed.
     fn set_volatility(
         &self,
         copy: &HeldSegment,
@@ -99,21 +104,35 @@ impl HolderStore {
             false => examine(&copy.bound.source.path),
         });
         let is_volatile =
-            durability.min(self.apply_trust(self.directory_durability)) < Durability::Unidentified;
+            durability.min(self.apply_trust(self.directory_durability)) < Durability::Fuse;
         (copy.is_unidentified).store(durability != Durability::Durable, Ordering::Relaxed);
-        copy.is_volatile.swap(is_volatile, Ordering::Relaxed) != is_volatile
+        let may_be_view = durability == Durability::Fuse && !copy.is_pinned();
+        let previous = [
+            copy.is_volatile.swap(is_volatile, Ordering::Relaxed),
+            copy.may_be_view.swap(may_be_view, Ordering::Relaxed),
+        ];
+        previous != [is_volatile, may_be_view]
     }
 }
 
 impl HeldVersion {
     /// Returns the segments of which the node serves some group only from volatile storage.
     pub(super) fn list_volatile_segments(&self) -> RangeSet {
-        let is_volatile = |copy: &HeldSegment| copy.is_volatile.load(Ordering::Relaxed);
+        self.list_dependent_segments(|copy| copy.is_volatile.load(Ordering::Relaxed))
+    }
+
+    /// Returns the segments of which the node serves some group only from a possible view of another copy.
+    pub(super) fn list_view_segments(&self) -> RangeSet {
+        self.list_dependent_segments(|copy| copy.may_be_view.load(Ordering::Relaxed))
+    }
+
+    /// Returns the segments of which the node serves some group only from the copies that are `is_selected`.
+    fn list_dependent_segments(&self, is_selected: impl Fn(&HeldSegment) -> bool) -> RangeSet {
         let mut segments = RangeSet::new();
-        for copy in self.segments.values().filter(|copy| is_volatile(copy)) {
+        for copy in self.segments.values().filter(|copy| is_selected(copy)) {
             let id = copy.bound.id;
-            let durable = self.iter_copies(id).filter(|other| !is_volatile(other));
-            let groups = durable.fold(copy.list_served_groups(), |groups, other| {
+            let others = self.iter_copies(id).filter(|other| !is_selected(other));
+            let groups = others.fold(copy.list_served_groups(), |groups, other| {
                 groups.subtract(&other.list_served_groups())
             });
             if !groups.is_empty() {
