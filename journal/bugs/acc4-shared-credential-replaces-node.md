@@ -15,6 +15,8 @@ stages, heartbeats and absence lists then need it. Heartbeats had not even been 
 | Put the secret in `identity` | Publishers read that file, and may run as other users |
 | Accept a node without its secret at the former address | A node states its address itself |
 
+The first version did not sync existing files of the secret at the start, so a power loss after a restore with `cp -a` locked the node out. `drain_counts_unsynced_index.py` showed that.
+
 **Cost.** A directory that has its `identity` and neither file of the secret, such as a backup from before the upgrade, is refused until `cep forget-node`.
 
 **Limits.** The first registration is trusted: after the upgrade, `cep forget-node` or a restore that predates it. A copy of the whole directory is the same node.

@@ -74,4 +74,5 @@ def mount_view(root, mount_point, invents_inodes=False):
 
 
 if __name__ == "__main__":
-    FUSE(Passthrough(sys.argv[1]), sys.argv[2], foreground=True, use_ino="--invent-inodes" not in sys.argv, attr_timeout=0, entry_timeout=0)
+    keeps_inodes = "--invent-inodes" not in sys.argv
+    FUSE(Passthrough(sys.argv[1]), sys.argv[2], foreground=True, use_ino=keeps_inodes, attr_timeout=0, entry_timeout=0)

@@ -1,8 +1,8 @@
 """A file that several nodes publish is one copy (docs/publishing.md), also through a FUSE mount that invents inode numbers.
 
 Trigger: node b publishes such a view of the file of node a. For `ice`, the view is the only published file.
-Expected: the status has one copy of `ocean`, and `cep replicate` stores one more of each version. Once a is down, it stores another of `ocean`.
-CONTROL=1 gives b a file of its own, which counts.
+Expected: the status has one copy of `ocean`, and `cep replicate` stores one more of each version.
+Once a is down, it stores another of `ocean`. CONTROL=1 gives b a file of its own, which counts.
 """
 
 import shutil

@@ -1,6 +1,6 @@
 """A file that a draining node has counts on no other node (docs/publishing.md), also once that node is down.
 
-Trigger: nodes a and b publish the same file. Node a is drained and stopped, and the target is then set to 3, for the nodes b, c and d.
+Trigger: nodes a and b publish the same file. Node a is drained and stopped, and the nodes b, c and d get the target 3.
 Expected: the status counts only the drain's copy, and repair stores one on each node. CONTROL=1 gives b its own file, which counts.
 """
 

@@ -1,6 +1,7 @@
 """Repair copies the bytes of a draining node (docs/repair.md), also if another node publishes the same file.
 
-Trigger: nodes a and b publish the same file. The drain of a starts while a is down, and so fails. Node a returns, and the target is set to 1.
+Trigger: nodes a and b publish the same file. The drain of a starts while a is down, and so fails.
+Node a returns, and the target is set to 1.
 Expected: repair stores a copy. CONTROL=1 publishes the file only on a.
 """
 

@@ -209,7 +209,7 @@ impl NodeDirectory {
             let entries = entries.filter(|entry| {
                 entry.file_type().is_dir()
                     || entry.file_type().is_file()
-                        && (entry.depth() == 0 || is_version_file(entry.path()))
+                        && (entry.depth() == 0 || name == "secret" || is_version_file(entry.path()))
             });
             paths.extend(entries.map(DirEntry::into_path));
         }
