@@ -13,7 +13,8 @@ from harness.script import exit_with_verdict
 from harness.storage import start_cluster
 
 cluster, data = start_cluster("healthy", scheduler_count=1), generate_bytes(MIB)
-cluster.add_holder("blocked", "--disk-timeout=3s")
+# The FUSE mount stands for an independent disk, and is no view of the other copy.
+cluster.add_holder("blocked", "--disk-timeout=3s", "--trust-volatile-storage")
 disk = fuse_disk.FuseDisk(cluster.directory / "fuse", {"a": data}, uses_page_cache=False)
 cluster.publish_path("ocean@v1", disk.mount_point / "a", "blocked")
 cluster.publish_file("ocean@v1", data, "healthy")
