@@ -17,6 +17,7 @@ copy does (`discount_views`). The file of the only publisher existed before ever
 
 **Cost.** A real replica on FUSE, or an original on FUSE that has a replica, no longer counts beside another copy, unless its node has `--trust-volatile-storage`.
 
-**Limit.** A publisher that also has a pinned copy of a segment, or a copy of `--appendable`, is not recognized as its publisher. A view beside only that node still counts.
+**Limit.** A publisher that also has a pinned copy of a segment, or a copy of `--appendable`, is not recognized as its publisher. A view beside only that node still counts
+(`fuse_view_beside_repaired_publisher_counts.py`, an expected failure). The catalog would have to record which holders have published, which it does not for stored versions.
 
 **Test.** `fuse_view_counts_as_copy.py`.

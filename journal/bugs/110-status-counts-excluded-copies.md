@@ -17,6 +17,7 @@ is removed. `CopyExclusions` has those and the preserved segments, and both the 
 
 **Cost.** A drain has one more log entry for each layer and 16,384 published segments, with about 7 bytes for each file.
 
-**Limit.** A node that has not run since its drain began, or since the upgrade, has no record. Its file still counts on another node, except for a drain or deletion.
+**Limit.** A node that has not run since its drain began, or since the upgrade, has no record. Its file still counts on another node, except for a drain or deletion
+(`shared_file_of_node_drained_while_down_counts.py`, an expected failure). Only that node knows its files, so the alternative is the first option above.
 
 **Tests.** `shared_file_of_stopped_drained_node_counts.py`, `interrupted_drain_leaves_shared_file_uncopied.py`, `earlier_replica_of_appendable_counts.py`.

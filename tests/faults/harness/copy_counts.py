@@ -1,9 +1,10 @@
-"""Checks how many copies repair stores for a target."""
+"""Arranges copies that must not count, and checks how many copies repair stores."""
 
 import time
 from collections.abc import Iterator
 
-from harness.storage import StorageCluster
+from harness.recorder import MIB, generate_bytes
+from harness.storage import StorageCluster, start_cluster
 
 REPAIR_TIMEOUT_S = 60
 
@@ -16,3 +17,15 @@ def find_missing_copies(cluster: StorageCluster, dataset: str, target: int, expe
         time.sleep(0.5)
     if count != expected_count:
         yield f"the target {target} has led to {count} pinned copies in place of {expected_count}"
+
+
+def drain_stopped_publisher(publishers: str) -> StorageCluster:
+    """Start the nodes a and b, and publish one file as `ocean@v1` on `publishers`. Stop a, and start its drain, which fails."""
+    cluster = start_cluster("a", "b", scheduler_count=1)
+    (path := cluster.directory / "file").write_bytes(generate_bytes(MIB))
+    for name in publishers:
+        cluster.publish_path("ocean@v1", path, name)
+    cluster.run_command("seal", "ocean@v1")
+    cluster.stop_node("a")
+    assert cluster.run_command("drain", "a", check=False).returncode
+    return cluster

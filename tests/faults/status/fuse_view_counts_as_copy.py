@@ -20,7 +20,8 @@ def find_violations() -> Iterator[str]:
     mount_view(disk, mount_point, invents_inodes=True)
     (disk / "a").write_bytes(generate_bytes(MIB))
     cluster.publish_path("ocean@v1", disk / "a", "a")
-    cluster.publish_path("ocean@v1", shutil.copy(disk / "a", cluster.directory) if IS_CONTROL else mount_point / "a", "b")
+    path = shutil.copy(disk / "a", cluster.directory / "copy") if IS_CONTROL else mount_point / "a"
+    cluster.publish_path("ocean@v1", path, "b", "--as=a")
     cluster.publish_path("ice@v1", mount_point / "a", "b")
     missing_bytes = 0 if IS_CONTROL else MIB
 
