@@ -16,6 +16,9 @@ use super::schedule::{PlannerArguments, read_workload};
 const LINK_BYTES_PER_S: NonZeroU64 = NonZeroU64::new(100_000_000_000).unwrap();
 /// The tasks of a host are acknowledged within this last share of `--startup`.
 const ACKNOWLEDGEMENT_SHARE: f64 = 0.1;
+/// The leader's work grows with this power of the number of hosts, since that for the holders is constant.
+/// See `journal/full-size-model.md`.
+const LEADER_SCALE_EXPONENT: f64 = 0.75;
 /// `--fault-at` kills one of this many hosts, and one of this many holders.
 const FAILED_HOST_INTERVAL: usize = 100;
 const FAILED_HOLDER_INTERVAL: usize = 50;
@@ -24,7 +27,7 @@ const FAILED_HOLDER_INTERVAL: usize = 50;
 pub struct Arguments {
     /// A workload file of the testbed with shared hosts. Its rates of links are ignored.
     workload: PathBuf,
-    /// The number of hosts that the workload's hosts stand for. The holders and the leader are slower in proportion.
+    /// The number of hosts that the workload's hosts stand for. The holders and the leader are slower accordingly.
     #[arg(long, default_value_t = 400)]
     hosts: u32,
     /// The size of each agent's cache.
@@ -46,7 +49,7 @@ pub struct Arguments {
     #[arg(long, default_value = "12s", value_parser = parse_duration)]
     startup: Duration,
     /// The leader's time for one CPU second of this machine. With 0, runs are deterministic.
-    #[arg(long, default_value_t = 0.5)]
+    #[arg(long, default_value_t = 1.0)]
     leader_slowdown: f64,
     /// Kill the leader, 1% of the hosts and 2% of the holders at this time, for good.
     #[arg(long, value_parser = parse_duration)]
@@ -74,7 +77,7 @@ pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
         time_limit: arguments.time_limit,
         timeline_interval: Some(arguments.timeline_interval),
         scheduler: SchedulerOptions {
-            cpu_time_factor: arguments.leader_slowdown * scale,
+            cpu_time_factor: arguments.leader_slowdown * scale.powf(LEADER_SCALE_EXPONENT),
             ..arguments.planner.build_options(true)?
         },
         machines: Some(MachineOptions {
