@@ -46,6 +46,8 @@ impl Sample {
     ) -> Self {
         let (mut sample, phase) = (Self::default(), sampler.draw_fraction());
         let (mut cursor, mut others) = (SelectionCursor::new(selection), list_cursors(subtracted));
+        // Fewer cells than slots are sampled repeatedly.
+        let mut remainder = (0, Extent::EMPTY);
         for (index, slot) in sample.cells.iter_mut().enumerate() {
             let position = (index as f64 + phase) / f64::from(CELL_COUNT);
             let rest = skip_cells(cells, position);
@@ -55,11 +57,12 @@ impl Sample {
                 Some((extent, base, window)) if is_contiguous(&cell) && subtracted.is_empty() => {
                     draw_points(extent, &window, fraction).map(|offset| base + offset)
                 }
-                _ => draw_points(
-                    &cursor.subtract(&cell, &mut others),
-                    &cell.offsets,
-                    fraction,
-                ),
+                _ => {
+                    if remainder.0 != rest {
+                        remainder = (rest, cursor.subtract(&cell, &mut others));
+                    }
+                    draw_points(&remainder.1, &cell.offsets, fraction)
+                }
             };
             *slot = (rest & rest.wrapping_neg(), cell.file, offsets);
         }

@@ -15,6 +15,9 @@ use crate::state::State;
 const VISIT_COUNT: usize = 128;
 /// The number of results from which a search takes the best.
 const RESULT_COUNT: usize = 3;
+/// The number of entries without a holder in which one search may fail. Each costs a comparison with
+/// all its relays, and stays open until the receiver has reported the loss.
+const MAX_LOST_MISS_COUNT: usize = 2;
 /// The number of one region's waiters that are compared.
 const WAITER_COUNT: usize = 12;
 /// The delay from which an assignment gets a second source, and the same in a stretched round.
@@ -33,10 +36,23 @@ pub fn search_sources(state: &State, key: PeerKey) -> Option<Draft> {
     }
     let visit_count = state.time_scale.scale_search(VISIT_COUNT);
     let max_work_count = get_max_work_count(state);
+    let mut lost_miss_count = 0;
+    let find_entry_route = |index| {
+        let entry = request.get_entry(index);
+        let lost = entry.get_needed() & !router.version.get_stored_cells(entry.region);
+        let cells = match lost_miss_count < MAX_LOST_MISS_COUNT {
+            true => entry.get_needed(),
+            false => entry.get_needed() & !lost,
+        };
+        let work_count = router.work_count.get();
+        let route = (cells != 0).then(|| find_route(&router, index, cells, First::Any))?;
+        let has_compared = router.work_count.get() > work_count + 1;
+        lost_miss_count += usize::from(lost != 0 && route.is_none() && has_compared);
+        route
+    };
     let routes = super::order::sample_entries(&router, visit_count)
         .take_while(|_| router.work_count.get() < max_work_count)
-        .map(|index| (index, request.get_entry(index).get_needed()))
-        .filter_map(|(index, cells)| find_route(&router, index, cells, First::Any))
+        .filter_map(find_entry_route)
         .take(state.time_scale.scale_search(RESULT_COUNT));
     let best = routes.min_by(|left, right| left.score.total_cmp(&right.score))?;
     Some(create_draft(&router, &best))

@@ -1,6 +1,8 @@
 //! Collects the holders of some cells of one receiver, and a sample of their relays.
 
-use cep_layout::Selection;
+use std::cell::OnceCell;
+
+use cep_layout::{Extent, FileId, Selection};
 use smallvec::SmallVec;
 
 use super::candidates::{Candidate, Candidates, Copies};
@@ -30,6 +32,8 @@ struct Collector<'a> {
     result: Candidates,
     /// The cells that no holder may be asked for.
     lost: CellMask,
+    /// The bytes that the receiver still needs in each run of those cells, with their file.
+    lost_bytes: OnceCell<Vec<(FileId, Extent)>>,
     /// The cells that some source holds, and that a dense one holds which is not suspect.
     held: CellMask,
     healthy: CellMask,
@@ -67,6 +71,7 @@ pub fn collect_candidates(
         quotas: SmallVec::from_elem(quota, result.copies.len()),
         result,
         lost: cells,
+        lost_bytes: OnceCell::new(),
         held: 0,
         healthy: 0,
     };
@@ -359,12 +364,21 @@ impl Collector<'_> {
     /// Only a few relays are tried for bytes that are too few for the sample.
     fn has_lost_bytes(&self, cells: CellMask, selection: &Selection) -> bool {
         let (own_selection, subtracted) = (&self.router.request.selection, self.subtracted);
-        let mut runs = self.router.version.layout.iter_runs(self.id, cells);
+        let layout = &self.router.version.layout;
+        let list_lost_bytes = || {
+            let subtract = |run| sample::subtract_selections(&run, own_selection, subtracted);
+            Vec::from_iter(
+                (layout.iter_runs(self.id, self.lost)).map(|run| (run.file, subtract(run))),
+            )
+        };
         subtracted.len() < CANDIDATE_COUNT / 2
-            && runs.any(|run| {
-                let needed = sample::subtract_selections(&run, own_selection, subtracted);
-                let extent = selection.get_extent(run.file);
-                extent.is_some_and(|extent| needed.count_overlap(extent, run.offsets) > 0)
+            && layout.iter_runs(self.id, cells).any(|run| {
+                let mut lost_bytes = self.lost_bytes.get_or_init(list_lost_bytes).iter();
+                selection.get_extent(run.file).is_some_and(|extent| {
+                    lost_bytes.any(|(file, needed)| {
+                        *file == run.file && needed.count_overlap(extent, run.offsets.clone()) > 0
+                    })
+                })
             })
     }
 

@@ -5,6 +5,7 @@ mod caches;
 mod churn;
 mod cluster;
 mod large_requests;
+mod lost_cells;
 mod rates;
 mod routes;
 mod scarcity;
