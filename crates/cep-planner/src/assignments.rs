@@ -273,8 +273,8 @@ impl Assignments {
         }
     }
 
-    /// Attributes each late assignment to the links of locations or to its receiver. One whose
-    /// receiver is silent, or whose source reports free capacity, stops
+    /// Attributes each late assignment to the links on its path or to its receiver. One whose
+    /// receiver is silent, or whose source has free capacity, stops
     /// loading that source, so that a paused or slow receiver leaves no source idle.
     pub fn attribute_delays<'a>(
         &mut self,
@@ -296,11 +296,11 @@ impl Assignments {
                     && assignment.is_late_downstream(now, time_scale, network);
                 for load in &mut assignment.loads {
                     if is_late_in_network {
-                        network.record_late_bytes(&load.path, load.byte_count);
+                        network.record_late_bytes(key, &load.path, load.byte_count);
                     }
                     let meter = network.find_upload_meter(load.path.uplink);
                     let has_capacity = meter.is_some_and(|meter| {
-                        meter.report_expected_since > stalled_since && !meter.is_saturated()
+                        meter.report_expected_since > stalled_since && !meter.is_limited()
                     });
                     if is_silent {
                         let path = std::mem::take(&mut load.path);

@@ -212,6 +212,14 @@ impl CellCounts {
         })
     }
 
+    /// Returns the sum of the counters of `cells`.
+    pub fn sum_counts(&self, cells: CellMask) -> u64 {
+        let planes = self.planes.iter().rev();
+        planes.fold(0, |sum, plane| {
+            2 * sum + u64::from((plane & cells).count_ones())
+        })
+    }
+
     /// Returns the cells whose counter is positive.
     pub fn select_positive(&self) -> CellMask {
         self.positive
@@ -291,6 +299,10 @@ mod tests {
                 .filter(|&bit| get_count(bit) > threshold)
                 .map(|bit| 1 << bit);
             assert_eq!(counts.select_above(threshold) & cells, above.sum::<u64>());
+            assert_eq!(
+                counts.sum_counts(cells),
+                u64::from(bits().map(get_count).sum::<u32>())
+            );
             assert_eq!(counts.select_smallest(cells), select(smallest.unwrap()));
             assert_eq!(counts.select_largest(cells), select(largest.unwrap()));
         }

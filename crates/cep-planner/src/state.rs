@@ -24,6 +24,11 @@ use crate::version::Version;
 
 /// The price of a holder without first copies to send. Requests that arrive later may need it.
 const MIN_HOLDER_PRICE: f64 = 0.5;
+/// The share of the remaining time from which a holder's demand has a price, and the price of each doubling.
+const MAX_DEMAND_SHARE: f64 = 0.5;
+const DEMAND_PRICE: f64 = 1.5;
+/// The limit of that price. A receiver that is short of work pays it, so the holder is not left idle.
+const MAX_DUPLICATE_PRICE: f64 = 3.0;
 /// The ratio of a worker's downlink to its uplink at which the uplink has its full price.
 const MAX_ASYMMETRY: f64 = 11.0;
 /// The round per peer below which no short job makes the periodic work, which visits them all, more
@@ -430,9 +435,34 @@ impl State {
                 MIN_HOLDER_PRICE + (MAX_PRICE - MIN_HOLDER_PRICE) * utilization.min(1.0).powi(2),
             );
         }
+        let upload_s = missing_bytes.values().sum::<f64>() / upload_rate;
+        self.update_duplicate_prices(upload_s / self.time_scale.time_left_s);
         if !self.was_measured {
             self.assignments
                 .scale_due_times(self.now, self.time_scale.round_s / old_round_s);
+        }
+    }
+
+    /// Prices the duplicates of the holders that have more demand than they can serve, and than the
+    /// mean holder. Their uplinks are left to the bytes that no relay has, unless the missing bytes need
+    /// all uplinks: `utilization` is their share of those in the remaining time.
+    fn update_duplicate_prices(&mut self, utilization: f64) {
+        let holders = self.peers.list_holders().into_iter();
+        let mut demands_s = SecondaryMap::from_iter(holders.map(|holder| (holder, 0.0)));
+        for id in &self.active_versions {
+            for (&holder, byte_count) in self.versions[id].first_copies.iter_demands() {
+                if let Some(demand_s) = demands_s.get_mut(holder) {
+                    *demand_s += byte_count / self.network.get_uplink(holder).bytes_per_s;
+                }
+            }
+        }
+        let mean_s = demands_s.values().sum::<f64>() / demands_s.len().max(1) as f64;
+        let limit_s = mean_s.max(MAX_DEMAND_SHARE * self.time_scale.time_left_s);
+        let spare_share = 1.0 - utilization.min(1.0).powi(4);
+        for (holder, demand_s) in demands_s {
+            let price = MIN_HOLDER_PRICE + DEMAND_PRICE * (demand_s / limit_s).max(1.0).log2();
+            (self.network)
+                .set_duplicate_price(holder, price.min(MAX_DUPLICATE_PRICE) * spare_share);
         }
     }
 

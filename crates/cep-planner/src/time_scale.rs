@@ -89,6 +89,11 @@ impl TimeScale {
             .clamp(1.0, 4.0)
     }
 
+    /// Returns whether the leader's load has at least halved the searches.
+    pub fn is_leader_busy(&self) -> bool {
+        self.search_divisor >= 2.0
+    }
+
     /// Returns the part of the search divisor beyond the load factor. Optional searches become rarer by it.
     pub fn get_scan_divisor(&self) -> f64 {
         (self.search_divisor / 4.0).max(1.0)

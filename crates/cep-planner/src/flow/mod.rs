@@ -5,10 +5,12 @@
 
 mod demand;
 mod solver;
+mod total_demand;
 
 use cep_layout::{ClassId, VersionId};
 use rustc_hash::FxHashMap;
 use solver::Solver;
+use total_demand::TotalDemand;
 
 use crate::cells::{CellMask, RegionId};
 use crate::index::DemandIndex;
@@ -43,12 +45,14 @@ pub struct FirstCopies {
 struct Plan {
     solver: Solver,
     holder_indexes: FxHashMap<PeerKey, u32>,
+    demand_bytes: FxHashMap<PeerKey, f64>,
 }
 
 #[derive(Debug)]
 struct Solve {
     plan: Plan,
     class_bytes: Vec<u64>,
+    demand: TotalDemand,
     next_region: usize,
     step_count: u32,
 }
@@ -65,6 +69,11 @@ impl FirstCopies {
             let holders = plan.holder_indexes.iter();
             holders.map(|(&holder, &index)| (holder, plan.solver.get_load(index)))
         })
+    }
+
+    /// Iterates over the holders, each with the bytes that it would send if nobody relayed.
+    pub fn iter_demands(&self) -> impl Iterator<Item = (&PeerKey, &f64)> {
+        self.plan.iter().flat_map(|plan| &plan.demand_bytes)
     }
 
     /// Returns the cells of those `parts` that the flow does not give to other holders only.
@@ -104,8 +113,10 @@ impl FirstCopies {
             plan: Plan {
                 solver: Solver::new(storage.iter_holders().map(get_rate)),
                 holder_indexes: storage.iter_holders().zip(0..).collect(),
+                demand_bytes: FxHashMap::default(),
             },
             class_bytes: vec![0; storage.count_classes()],
+            demand: TotalDemand::new(storage.count_classes()),
             next_region: 0,
             step_count: 0,
         });
@@ -146,6 +157,7 @@ impl Solve {
         let Some(region) = inputs.index.find_region(inputs.version, id) else {
             return 1;
         };
+        self.demand.add_region(inputs, id, region);
         let uncopied =
             region.waiters.counts.select_positive() & !region.relays.dense_counts.select_positive();
         let sparse = uncopied & !region.waiters.dense_counts.select_positive();
@@ -173,6 +185,7 @@ impl Solve {
 
     fn add_class(&mut self, storage: &Storage) -> usize {
         let class = self.plan.solver.class_count();
+        (self.demand).distribute_class(storage, class as ClassId, &mut self.plan.demand_bytes);
         let byte_count = self.class_bytes[class];
         let holders = storage
             .iter_class_holders(class as ClassId)

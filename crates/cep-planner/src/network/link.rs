@@ -14,6 +14,8 @@ pub struct Link {
     backlog_bytes: u64,
     /// The cost, in rounds, of sending bytes over the link that could avoid it.
     pub price: f64,
+    /// The least price of a holder's bytes that a relay has.
+    pub duplicate_price: f64,
     /// The positive parts of `backlog_bytes`, in the order of their shares.
     backlogs: SmallVec<[(Share, u64); 1]>,
     /// The sum of the weights of the owners in `backlogs`.
@@ -26,6 +28,7 @@ impl Link {
             bytes_per_s,
             backlog_bytes: 0,
             price: 0.0,
+            duplicate_price: 0.0,
             backlogs: SmallVec::new(),
             total_weight: 0,
         }

@@ -5,6 +5,8 @@
 
 use cep_messages::dispatch::UploadLoad;
 
+use crate::peers::PeerKey;
+
 /// A peer counts its link as busy only while responses queue in the process, which starts well
 /// above the mean load. The link's utilization is about this power of the busy share.
 const UTILIZATION_EXPONENT: f64 = 0.3;
@@ -15,10 +17,24 @@ const SATURATED_BUSY_SHARE: f64 = 0.5;
 /// The factor by which each round lowers a peak rate, which may include a burst.
 const PEAK_DECAY: f64 = 0.95;
 
+/// The late share of its backlog, and the number of late receivers, from which an uplink limits them.
+const LIMITING_LATE_SHARE: f64 = 0.3;
+const LIMITING_RECEIVER_COUNT: u32 = 3;
+
 /// The share of the ratio between an estimate and the peak that a round of late assignments removes.
 const LATE_WEIGHT: f64 = 0.7;
 
+/// The part of a backlog that is late although its receivers have free capacity.
+#[derive(Debug, Default)]
+struct LateLoad {
+    byte_count: u64,
+    receiver_count: u32,
+    last_receiver: PeerKey,
+}
+
 /// The capacity of a source, from its own counters. Its busy time includes waits for its disk.
+///
+/// A source that its cores limit reports no busy time. Only its late assignments show that limit.
 #[derive(Debug, Default)]
 pub struct UploadMeter {
     pub load: UploadLoad,
@@ -29,6 +45,10 @@ pub struct UploadMeter {
     recent_bytes: f64,
     recent_busy_s: f64,
     recent_elapsed_s: f64,
+    /// The same sum of the time in which it was busy or `delays_receivers`.
+    recent_limited_s: f64,
+    late_load: LateLoad,
+    delays_receivers: bool,
     /// The estimated capacity if `is_measured`, and otherwise a lower bound of it.
     bytes_per_s: f64,
     is_measured: bool,
@@ -65,6 +85,27 @@ impl UploadMeter {
         self.recent_busy_s > SATURATED_BUSY_SHARE * self.recent_elapsed_s
     }
 
+    /// Returns whether it is saturated, or its late assignments show another limit.
+    pub fn is_limited(&self) -> bool {
+        self.delays_receivers
+            || self.recent_limited_s > SATURATED_BUSY_SHARE * self.recent_elapsed_s
+    }
+
+    /// Records `byte_count` late bytes. The calls for one `receiver` must be consecutive.
+    pub fn record_late_bytes(&mut self, receiver: PeerKey, byte_count: u64) {
+        let late = &mut self.late_load;
+        late.byte_count += byte_count;
+        late.receiver_count += u32::from(late.last_receiver != receiver);
+        late.last_receiver = receiver;
+    }
+
+    /// Compares the late bytes since the last call with `backlog_bytes`.
+    pub fn update_lateness(&mut self, backlog_bytes: u64) {
+        let late = std::mem::take(&mut self.late_load);
+        self.delays_receivers = late.receiver_count >= LIMITING_RECEIVER_COUNT
+            && late.byte_count as f64 >= LIMITING_LATE_SHARE * backlog_bytes as f64;
+    }
+
     /// Ends a time without a backlog, which says nothing about the link.
     pub fn end_idle_time(&mut self, now: f64) {
         self.report_expected_since = now;
@@ -84,11 +125,17 @@ impl UploadMeter {
         self.recent_bytes =
             self.recent_bytes * decay + load.sent_bytes.saturating_sub(previous.sent_bytes) as f64;
         self.recent_busy_s = self.recent_busy_s * decay + busy_s;
+        let limited_s = if self.delays_receivers {
+            elapsed_s
+        } else {
+            busy_s
+        };
+        self.recent_limited_s = self.recent_limited_s * decay + limited_s;
         self.recent_elapsed_s = self.recent_elapsed_s * decay + elapsed_s;
         if self.recent_elapsed_s < window_s / 4.0 {
             return;
         }
-        let busy_share = self.recent_busy_s / self.recent_elapsed_s;
+        let busy_share = self.recent_limited_s / self.recent_elapsed_s;
         let utilization = busy_share
             .max(MEASURED_BUSY_SHARE / 4.0)
             .powf(UTILIZATION_EXPONENT);
@@ -203,6 +250,28 @@ mod tests {
         assert_eq!(estimate_upload_rate(100, 1000), 100.0);
         assert_eq!(estimate_upload_rate(100, 50), 1000.0);
         assert!(estimate_upload_rate(5000, 0) > 10_000.0);
+    }
+
+    #[test]
+    fn late_bytes_of_several_receivers_measure_an_uplink_without_busy_time() {
+        let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
+        let receivers = [(); 3].map(|()| keys.insert(()));
+        let estimate_rate = |receivers: &[PeerKey], backlog_bytes| {
+            let mut meter = UploadMeter::default();
+            for second in 0..5 {
+                (receivers.iter()).for_each(|&key| meter.record_late_bytes(key, 100));
+                meter.update_lateness(backlog_bytes);
+                let load = UploadLoad {
+                    sent_bytes: 100 * second,
+                    busy_ms: 0,
+                };
+                meter.record_load(second as f64, load, 3.0);
+            }
+            (meter.get_rate(1000.0).round(), meter.is_limited())
+        };
+        assert_eq!(estimate_rate(&receivers, 500), (100.0, true));
+        assert_eq!(estimate_rate(&receivers, 5000), (1000.0, false));
+        assert_eq!(estimate_rate(&[receivers[0]; 3], 500), (1000.0, false));
     }
 
     #[test]

@@ -282,8 +282,12 @@ impl Network {
         });
     }
 
-    /// Records that `byte_count` bytes on `path` are late because of neither of its ends.
-    pub fn record_late_bytes(&mut self, path: &Path, byte_count: u64) {
+    /// Records that `byte_count` bytes on `path` are late, although `receiver` has free capacity and
+    /// their source reports some. The calls for one `receiver` must be consecutive.
+    pub fn record_late_bytes(&mut self, receiver: PeerKey, path: &Path, byte_count: u64) {
+        if (self.endpoints.get(path.uplink)).is_some_and(|endpoint| endpoint.is_holder) {
+            (self.meters[path.uplink].upload).record_late_bytes(receiver, byte_count);
+        }
         self.update_crossings(path, |shared| shared.late_bytes += byte_count);
     }
 
@@ -302,6 +306,10 @@ impl Network {
 
     pub fn set_price(&mut self, key: PeerKey, price: f64) {
         self.endpoints[key].uplink.price = price;
+    }
+
+    pub fn set_duplicate_price(&mut self, key: PeerKey, price: f64) {
+        self.endpoints[key].uplink.duplicate_price = price;
     }
 
     pub fn record_upload(
@@ -387,14 +395,15 @@ impl Network {
         let owners = self.endpoints.iter().filter(|(key, end)| end.owner == *key);
         let mut total_bytes_per_s = 0.0;
         for key in owners.map(|(key, _)| key).collect::<Vec<_>>() {
+            let backlog_bytes = self.endpoints[key].uplink.get_backlog_bytes();
+            self.meters[key].upload.update_lateness(backlog_bytes);
             self.update_upload_rate(key);
             let download_bytes_per_s = self.get_download_rate(key);
             let (endpoint, silence_s) = (
                 &mut self.endpoints[key],
                 get_time_scale(key).get_silence_s(),
             );
-            if endpoint.uplink.get_backlog_bytes() > 0
-                && now - self.meters[key].upload.report_expected_since > silence_s
+            if backlog_bytes > 0 && now - self.meters[key].upload.report_expected_since > silence_s
             {
                 endpoint.suspect_until = now + 2.0 * silence_s;
             }

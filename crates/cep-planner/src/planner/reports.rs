@@ -193,6 +193,10 @@ impl Planner {
             (_, true) => RECOVERY_BUDGET_ROUNDS,
             _ => REPLACEMENT_BUDGET_ROUNDS,
         };
+        // A busy leader leaves the other cells to the next search, which needs fewer assignments.
+        if !has_orphan && !has_failure && state.time_scale.is_leader_busy() {
+            ended.retain(|assignment| is_awaited(state, key, assignment));
+        }
         // With several unreachable replicas, there is always another one to assign.
         let is_stuck =
             !self.dispatcher.reassign(state, key, &ended, budget_rounds) || new_bytes == 0;
@@ -209,6 +213,20 @@ impl Planner {
             self.dispatcher.offer_source(&self.state, source, region);
         }
     }
+}
+
+/// Returns whether the consumer of the stream `key`, or a child of `key`, waits for `assignment`.
+fn is_awaited(state: &State, key: PeerKey, assignment: &ActiveAssignment) -> bool {
+    let overlaps = |other: &Piece| {
+        (assignment.pieces.iter())
+            .any(|it| it.region == other.region && it.cells & other.cells != 0)
+    };
+    let children = state.assignments[key].children.iter();
+    (state.index[key].window.as_ref()).is_some_and(|window| window.is_ordered())
+        || children
+            .flat_map(|&child| &state.assignments[child].assignments)
+            .filter(|active| active.is_cut_through && active.get_source() == key)
+            .any(|active| active.pieces.iter().any(overlaps))
 }
 
 fn has_sourceless_cell(state: &State, key: PeerKey, (id, cells): (RegionId, CellMask)) -> bool {

@@ -176,8 +176,8 @@ impl Step<'_> {
         is_sampled: bool,
     ) -> (f64, f64) {
         let network = self.router.network;
-        let uplink_price = network.get_uplink(source.key).price;
-        let mut price = uplink_price * f64::from(source.entry.is_some());
+        let uplink = network.get_uplink(source.key);
+        let mut price = uplink.price * f64::from(source.entry.is_some());
         let mut duplicate_share = 0.0;
         for copies in self.iter_crossed(source) {
             let copied = [copies.selected_points, copies.points][usize::from(is_sampled)];
@@ -186,7 +186,7 @@ impl Step<'_> {
                 + partial_share * get_share(points & copied) / get_share(points);
             if copies.depth == 0 {
                 let min_share = UNPLANNED_SHARE * f64::from(cells & source.planned == 0);
-                price += uplink_price * share.max(min_share);
+                price += (uplink.price * share.max(min_share)).max(uplink.duplicate_price * share);
                 duplicate_share = share;
             } else {
                 let crossing_price = network.get_crossing_price(source.key, self.router.key);

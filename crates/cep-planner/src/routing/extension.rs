@@ -205,7 +205,8 @@ fn select_nearer_cells(
     nearer
 }
 
-/// Appends holders of the cells in which the relays of `draft` may lack bytes.
+/// Appends holders of the cells in which the relays of `draft` may lack bytes. Once no further
+/// holder fits, it removes those cells of the extension: each rest would need an assignment of its own.
 fn add_fallbacks(router: &Router<'_>, draft: &mut Draft) {
     let (state, legs) = (router.state, &mut draft.legs);
     let (relay, max_count) = (
@@ -215,7 +216,8 @@ fn add_fallbacks(router: &Router<'_>, draft: &mut Draft) {
     let is_whole = |run: Cell<'_>| run.count_selected_bytes(&relay.selection) == run.count_bytes();
     let get_cost =
         |key| state.network.get_uplink(key).price + f64::from(!router.history.is_connected(key));
-    for &Piece { region, cells, .. } in &draft.pieces {
+    for (position, piece) in draft.pieces.iter_mut().enumerate() {
+        let Piece { region, cells, .. } = *piece;
         let dense = relay.find_entry(region).map_or(0, |(_, entry)| entry.dense);
         // All cells of a dense request count as dense, including those at the ends of its runs.
         let mut runs = router.version.layout.iter_runs(region, cells);
@@ -228,10 +230,16 @@ fn add_fallbacks(router: &Router<'_>, draft: &mut Draft) {
             .filter(|&(holder, _)| !state.network.is_suspect(state.now, holder))
             .filter(|&(holder, _)| !state.gates.is_throttled(holder))
             .map(|(holder, intact)| (holder, intact & router.get_allowed_cells(holder, region)));
-        while legs.len() < max_count {
+        loop {
             let is_listed = |holder| legs.iter().any(|leg| leg.source == holder);
             let listed = holders.clone().filter(|&(holder, _)| is_listed(holder));
             let rest = listed.fold(cells, |cells, (_, intact)| cells & !intact);
+            if legs.len() == max_count {
+                if position > 0 && !router.is_replacement {
+                    piece.cells &= dense | !rest;
+                }
+                break;
+            }
             let useful = holders.clone().filter(|&(_, intact)| intact & rest != 0);
             let cheapest =
                 useful.min_by(|left, right| get_cost(left.0).total_cmp(&get_cost(right.0)));
@@ -241,4 +249,5 @@ fn add_fallbacks(router: &Router<'_>, draft: &mut Draft) {
             legs.push(leg);
         }
     }
+    draft.pieces.retain(|piece| piece.cells != 0);
 }
