@@ -36,6 +36,9 @@ const MIN_BLOCKED_FILE_COUNT: usize = MAX_LIMITER_THREAD_COUNT / SLOT_COUNT as u
 /// A bound on the concurrent calls for one file system of a version, or for one device.
 pub(super) struct CallLimiter {
     slots: Arc<Semaphore>,
+    /// The queues of the other calls and of short reads. Only the first of each waits for `slots`, so
+    /// they alternate. On a holder that its cores limit, the other calls can wait for seconds.
+    queues: [tokio::sync::Mutex<()>; 2],
     returned_at: Mutex<Instant>,
     call_count: AtomicUsize,
 }
@@ -44,6 +47,7 @@ impl Default for CallLimiter {
     fn default() -> Self {
         Self {
             slots: Arc::new(Semaphore::new(SLOT_COUNT as usize)),
+            queues: Default::default(),
             returned_at: Mutex::new(Instant::now()),
             call_count: AtomicUsize::new(0),
         }
@@ -57,6 +61,11 @@ impl CallLimiter {
     }
 
     pub async fn acquire_slots(&self, slot_count: u32) -> OwnedSemaphorePermit {
+        self.wait_for_slots(slot_count, false).await
+    }
+
+    async fn wait_for_slots(&self, slot_count: u32, is_short: bool) -> OwnedSemaphorePermit {
+        let _first = self.queues[usize::from(is_short)].lock().await;
         let slots = self.slots.clone().acquire_many_owned(slot_count).await;
         slots.expect("the semaphore is never closed")
     }
@@ -214,9 +223,20 @@ impl Calls {
         path: &Arc<Path>,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Absence> {
+        self.run_read(limiter, path, false, work).await
+    }
+
+    /// Like [`Self::run_call`]. If its pull `is_short`, it passes the other calls.
+    pub async fn run_read<T: Send + 'static>(
+        &self,
+        limiter: &Arc<CallLimiter>,
+        path: &Arc<Path>,
+        is_short: bool,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Absence> {
         let call = async {
             loop {
-                let slot = limiter.acquire_slots(1).await;
+                let slot = limiter.wait_for_slots(1, is_short).await;
                 if !self.is_stalled(path) {
                     return resume_panic(self.start_call(limiter, path, slot, work).await).await;
                 }
@@ -563,5 +583,21 @@ mod tests {
             sleep(Duration::from_millis(1)).await;
         }
         assert_eq!(read_blocked().await, Ok(()));
+    }
+
+    #[tokio::test]
+    async fn short_reads_alternate_with_the_queued_calls() {
+        let (limiter, order) = (CallLimiter::default(), Mutex::new(Vec::new()));
+        let mut occupied = limiter.acquire_slots(SLOT_COUNT).await;
+        let wait = async |is_short| {
+            let _slot = limiter.wait_for_slots(1, is_short).await;
+            order.lock().push(is_short);
+            tokio::task::yield_now().await;
+        };
+        let calls = futures_util::future::join_all([false, false, false, true, true].map(wait));
+
+        tokio::join!(calls, async { drop(occupied.split(1)) });
+
+        assert_eq!(*order.lock(), [false, true, false, true, false]);
     }
 }

@@ -285,7 +285,8 @@ impl DiskSource {
         }
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_or_locate(&store, &request, index);
-        let mut cached_read = pin!(self.calls.run_call(limiter, &path, read));
+        let is_short = pull.get_queue_share().is_short;
+        let mut cached_read = pin!(self.calls.run_read(limiter, &path, is_short, read));
         let mut busy = None;
         let result = match timeout(MAX_CACHED_READ_DURATION, &mut cached_read).await {
             Ok(result) => result,
@@ -318,7 +319,7 @@ impl DiskSource {
         };
         let (store, request) = (self.store.clone(), pull.clone());
         let read = move || read_blocking(&store, &request, index);
-        self.calls.run_call(&limiter, &path, read).await
+        self.calls.run_read(&limiter, &path, is_short, read).await
     }
 
     fn get_limiter(&self, version: VersionId, path: &Path) -> Arc<CallLimiter> {
