@@ -31,6 +31,7 @@ impl Worker {
     /// Makes this the receiver of an agent, or replaces its demand.
     pub fn set_demand(&mut self, demand: Demand) {
         self.watch.share_trust();
+        self.sources.is_agent = true;
         let (state, coverage) = (self.demand.get_or_insert_default(), &mut self.coverage);
         let unneeded = coverage.get_missing().subtract(&demand.needed);
         let restored = (demand.needed.iter()).flat_map(|range| clip(&state.dormant, range));

@@ -11,6 +11,8 @@ use crate::monitor::SUSPICION_TIMEOUT;
 const SOURCE_PROBE_INTERVAL: Duration = SUSPICION_TIMEOUT;
 /// The limit of the connections to sources.
 const MAX_SOURCE_COUNT: usize = 64;
+/// That of an agent's receiver, whose tasks together use many more holders and relays than one request.
+const MAX_AGENT_SOURCE_COUNT: usize = 192;
 /// A source that owes a response is slow after this many mean round trips of silence, within these
 /// bounds, and is probed after a third of that. On a slow link, one retransmission can take seconds.
 const STALL_ROUND_TRIPS: u32 = 16;
@@ -125,9 +127,18 @@ pub(super) enum Silence {
 #[derive(Default)]
 pub(super) struct Sources {
     states: BTreeMap<SocketAddr, SourceState>,
+    pub is_agent: bool,
 }
 
 impl Sources {
+    fn is_full(&self) -> bool {
+        let limit = match self.is_agent {
+            true => MAX_AGENT_SOURCE_COUNT,
+            false => MAX_SOURCE_COUNT,
+        };
+        self.states.len() >= limit
+    }
+
     pub fn list_addresses(&self) -> Vec<SocketAddr> {
         self.states.keys().copied().collect()
     }
@@ -152,14 +163,12 @@ impl Sources {
 
     /// Returns whether `address` has a connection, or can have one.
     pub fn can_open(&self, address: SocketAddr) -> bool {
-        self.states.len() < MAX_SOURCE_COUNT
-            || self.states.contains_key(&address)
-            || self.find_evictable().is_some()
+        !self.is_full() || self.states.contains_key(&address) || self.find_evictable().is_some()
     }
 
     /// Returns the source that must be removed before `address` is opened, if any.
     pub fn select_evicted(&self, address: SocketAddr) -> Option<SocketAddr> {
-        let is_full = self.states.len() >= MAX_SOURCE_COUNT && !self.states.contains_key(&address);
+        let is_full = self.is_full() && !self.states.contains_key(&address);
         is_full.then(|| self.find_evictable()).flatten()
     }
 
@@ -235,6 +244,24 @@ impl Sources {
             .filter_map(|(&address, state)| Some((address, classify(state)?)))
             .collect()
     }
+}
+
+#[test]
+fn agent_keeps_more_idle_sources_than_another_receiver() {
+    let count_kept_sources = |is_agent| {
+        let mut sources = Sources {
+            is_agent,
+            ..Sources::default()
+        };
+        let addresses = (1..).map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let opened = addresses.take_while(|&address| {
+            let is_free = sources.select_evicted(address).is_none();
+            sources.open(Duration::ZERO, address);
+            is_free
+        });
+        opened.count()
+    };
+    assert_eq!([false, true].map(count_kept_sources), [64, 192]);
 }
 
 #[test]
