@@ -1,4 +1,4 @@
-//! Backs a large file on tmpfs with huge pages, each just before its first write.
+//! Backs a large file on tmpfs with huge pages, each just before its first large write.
 //!
 //! `write` allocates 4 KiB pages under the inode's lock, which caps a file at about 1.6 GB/s for any
 //! number of threads. A huge page is allocated outside that lock, and is usually much cheaper. It is
@@ -17,6 +17,9 @@ use crate::pages::{HUGE_PAGE_BYTES, MADV_COLLAPSE};
 
 /// The unit of allocation. Each one waits for every busy core once, whatever its size.
 const REGION_BYTES: usize = 4 * HUGE_PAGE_BYTES;
+/// A smaller write allocates no region. Pulls are that small only at a low rate, at which an allocation
+/// outlasts the receiver's window, and leaves its link and its children idle. See `journal/testbed-regressions.md`.
+const MIN_ALLOCATING_WRITE_BYTES: usize = 100_000;
 /// About twice the time that the same memory takes in small pages.
 const SLOW_ALLOCATION: Duration = Duration::from_millis(10);
 /// Huge pages are avoided after this many consecutive slow or failed allocations.
@@ -42,10 +45,12 @@ impl HugePages {
     }
 
     pub fn write(&self, file: &File, offset: u64, data: &[u8]) -> io::Result<()> {
-        let first = offset as usize / REGION_BYTES;
-        let end = (offset as usize + data.len()).div_ceil(REGION_BYTES);
-        for index in first..end.min(self.regions.len()) {
-            self.regions[index].call_once(|| self.allocate_region(file, index));
+        if data.len() >= MIN_ALLOCATING_WRITE_BYTES {
+            let first = offset as usize / REGION_BYTES;
+            let end = (offset as usize + data.len()).div_ceil(REGION_BYTES);
+            for index in first..end.min(self.regions.len()) {
+                self.regions[index].call_once(|| self.allocate_region(file, index));
+            }
         }
         self.active_write_count.fetch_add(1, Ordering::Relaxed);
         let result = file.write_all_at(data, offset);
@@ -115,7 +120,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn writes_keep_earlier_content_and_the_length() {
+    fn only_a_large_write_allocates_and_keeps_earlier_content_and_the_length() {
         let file = tempfile::tempfile_in("/dev/shm")
             .or_else(|_| tempfile::tempfile())
             .unwrap();
@@ -124,7 +129,11 @@ mod tests {
         file.write_all_at(&[7], 9_000).unwrap();
         let huge_pages = HugePages::new(length);
         huge_pages.write(&file, 9_001, &[8]).unwrap();
-        huge_pages.write(&file, length - 10, &[9; 10]).unwrap();
+        assert!(!huge_pages.regions[0].is_completed());
+        let data = vec![9; MIN_ALLOCATING_WRITE_BYTES];
+        let offset = length - data.len() as u64;
+        huge_pages.write(&file, offset, &data).unwrap();
+        assert!(huge_pages.regions[0].is_completed());
         let mut bytes = [1; 4];
         file.read_exact_at(&mut bytes, 8_999).unwrap();
         assert_eq!(
