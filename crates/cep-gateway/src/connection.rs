@@ -34,7 +34,7 @@ impl Connection {
         server: SocketAddr,
     ) -> Self {
         Self {
-            objects: ObjectReader::new(namespace),
+            objects: ObjectReader::new(namespace, client),
             hashes,
             local_token: secret.derive_local_token(),
             secret,
@@ -48,7 +48,8 @@ impl Connection {
         let path = request.uri.path().strip_prefix('/').unwrap_or_default();
         let (first_component, rest) = path.split_at(path.find('/').unwrap_or(path.len()));
         let result = if self.local_token.matches(first_component) {
-            let result = retry_for_gdal(request, rest, || async { self.check_user() }).await;
+            let result =
+                retry_for_gdal(request, rest, self.client, || async { self.check_user() }).await;
             result.map(|()| Some(rest))
         } else if self.secret.matches(first_component) {
             Ok(Some(rest))
@@ -76,7 +77,8 @@ impl Connection {
                 None => s3::handle_request(&self.objects, &self.hashes, request).await,
             }
         };
-        match retry_for_gdal(request, http_path.unwrap_or(request.uri.path()), attempt).await {
+        let path = http_path.unwrap_or(request.uri.path());
+        match retry_for_gdal(request, path, self.client, attempt).await {
             Ok(response) => response,
             Err(rejection) if http_path.is_some() => rejection.format_as_text(),
             Err(rejection) => rejection.format_as_xml(),
@@ -116,12 +118,13 @@ impl Connection {
 async fn retry_for_gdal<T, A: Future<Output = Result<T, Rejection>>>(
     request: &Request,
     path: &str,
+    client: SocketAddr,
     attempt: impl Fn() -> A,
 ) -> Result<T, Rejection> {
     loop {
         match attempt().await {
             Err(rejection) if rejection.is_temporary() && may_take_error_for_absence(request) => {
-                wait_before_retry(path, rejection).await;
+                wait_before_retry(path, client, rejection).await;
             }
             result => return result,
         }

@@ -1,5 +1,6 @@
 //! Sends a file or some of its ranges, alike for HTTP and S3.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -40,6 +41,7 @@ pub fn format_entity_tag(version: &Version, file: &PathEntry) -> String {
 /// access pattern.
 pub struct ObjectReader {
     pub namespace: Arc<Namespace>,
+    client: SocketAddr,
     last_file: Mutex<Option<(FileId, Arc<OpenFile>)>>,
 }
 
@@ -50,10 +52,11 @@ struct Part {
 }
 
 impl ObjectReader {
-    pub fn new(namespace: Arc<Namespace>) -> Self {
+    pub fn new(namespace: Arc<Namespace>, client: SocketAddr) -> Self {
         let last_file = Mutex::default();
         Self {
             namespace,
+            client,
             last_file,
         }
     }
@@ -125,7 +128,8 @@ impl ObjectReader {
             .ok_or_else(|| Rejection::invalid("the ranges have 2^63 bytes or more"))?;
         set_header(&mut response, CONTENT_LENGTH, content_length);
         if request.method == Method::GET {
-            let reads = read_parts(file, parts, may_take_error_for_absence(request));
+            let waiting_client = may_take_error_for_absence(request).then_some(self.client);
+            let reads = read_parts(file, parts, waiting_client);
             *response.body_mut() = start_body(reads).await?;
         }
         Ok(response)
@@ -181,11 +185,11 @@ fn describe_ranges(response: &mut Response, ranges: Vec<Range<u64>>, length: u64
     parts.chain([Part { header, range }]).collect()
 }
 
-/// Yields the blocks of each read of `parts`, in order. With `is_retried`, no read fails.
+/// Yields the blocks of each read of `parts`, in order. For a `waiting_client`, no read fails.
 fn read_parts(
     file: Arc<OpenFile>,
     parts: Vec<Part>,
-    is_retried: bool,
+    waiting_client: Option<SocketAddr>,
 ) -> impl Stream<Item = Result<Vec<Bytes>, Error>> + Send + 'static {
     let lengths = parts.iter().map(|part| part.range.end - part.range.start);
     let max_length = lengths.fold(1, u64::max);
@@ -207,9 +211,9 @@ fn read_parts(
                         1 => file.read(range.clone()).await,
                         _ => file.read_toward(range.clone(), end).await,
                     };
-                    while is_retried && let Err(error) = result {
+                    while let (Some(client), Err(error)) = (waiting_client, &result) {
                         let path = format!("{}/{}", file.version().name(), file.path());
-                        wait_before_retry(&path, error).await;
+                        wait_before_retry(&path, client, error).await;
                         result = file.retry_read(range.clone()).await;
                     }
                     let mut blocks = result?;
