@@ -33,12 +33,15 @@ fn collapse_code() {
 
 /// Returns the addresses of the line of the `/proc/self/maps` in `table` that contains `address`.
 fn find_mapping(table: &str, address: usize) -> Option<Range<usize>> {
-    let parse_address = |text| usize::from_str_radix(text, 16).ok();
-    let mut mappings = table.lines().filter_map(|line| {
-        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
-        Some(parse_address(start)?..parse_address(end)?)
-    });
+    let mut mappings = table.lines().filter_map(parse_addresses);
     mappings.find(|addresses| addresses.contains(&address))
+}
+
+/// Returns the addresses of a `line` of `/proc/self/maps`.
+pub fn parse_addresses(line: &str) -> Option<Range<usize>> {
+    let parse_address = |text| usize::from_str_radix(text, 16).ok();
+    let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+    Some(parse_address(start)?..parse_address(end)?)
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod arguments;
 mod code_pages;
 mod commands;
 mod exit;
+mod heap_pages;
 mod launcher;
 mod local;
 mod paths;

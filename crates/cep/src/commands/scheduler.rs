@@ -53,6 +53,7 @@ pub async fn run(arguments: Arguments, config: &ConfigArguments) -> Result<()> {
             resolve_local_address,
         )?),
     };
+    tokio::spawn(crate::heap_pages::collapse_heap_while_busy());
     Ok(cep_scheduler::run(options).await?)
 }
 
