@@ -1,9 +1,8 @@
 //! Maps the cell masks of one version to segments and bytes.
 
-use std::cell::OnceCell;
 use std::iter;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cep_layout::{Cell, CellId, Manifest, RangeSet, SegmentId, Selection};
 
@@ -13,13 +12,13 @@ use crate::cells::{self, CellMask, RegionId};
 pub struct Layout {
     pub manifest: Arc<Manifest>,
     /// Each region's first segment and the first cells of its others, once they have been needed.
-    segment_starts: Vec<OnceCell<(SegmentId, CellMask)>>,
+    segment_starts: Vec<OnceLock<(SegmentId, CellMask)>>,
 }
 
 impl Layout {
     pub fn new(manifest: Arc<Manifest>) -> Self {
         Self {
-            segment_starts: vec![OnceCell::new(); cells::count_regions(manifest.cell_count())],
+            segment_starts: vec![OnceLock::new(); cells::count_regions(manifest.cell_count())],
             manifest,
         }
     }

@@ -6,6 +6,8 @@
 
 /// The share of its time for which the leader's thread should be busy.
 const TARGET_UTILIZATION: f64 = 0.5;
+/// The utilization from which searches run in batches, and the one down to which they go on so.
+const BATCH_UTILIZATIONS: [f64; 2] = [0.4, 0.1];
 /// The mean wait of receivers for the dispatcher below which a busier thread keeps its searches.
 const MIN_SHRINKING_DELAY_ROUNDS: f64 = 0.3;
 const MAX_SEARCH_DIVISOR: f64 = 32.0;
@@ -28,6 +30,8 @@ pub struct LeaderLoad {
     pub search_divisor: f64,
     /// The factor by which rounds are longer.
     pub overload_factor: f64,
+    /// Whether the thread is busy enough to search in batches, on several threads.
+    pub needs_batches: bool,
     /// The start of the current measurement, and the busy time since.
     window_start: Option<f64>,
     busy_s: f64,
@@ -42,6 +46,7 @@ impl Default for LeaderLoad {
         Self {
             search_divisor: 1.0,
             overload_factor: 1.0,
+            needs_batches: false,
             window_start: None,
             busy_s: 0.0,
             queue_delays: (0.0, 0),
@@ -73,6 +78,7 @@ impl LeaderLoad {
         if elapsed_s >= MIN_WINDOW_S {
             self.window_start = Some(now);
             let utilization = (std::mem::take(&mut self.busy_s) / elapsed_s).min(1.0);
+            self.needs_batches = utilization > BATCH_UTILIZATIONS[usize::from(self.needs_batches)];
             let (total_delay_s, delay_count) = std::mem::take(&mut self.queue_delays);
             let max_delay_s = MIN_SHRINKING_DELAY_ROUNDS * round_s * f64::from(delay_count);
             let factor = match utilization / TARGET_UTILIZATION {

@@ -37,6 +37,7 @@ mod routing;
 mod sample;
 mod sampler;
 mod settings;
+mod shared_value;
 mod stages;
 mod state;
 mod storage;

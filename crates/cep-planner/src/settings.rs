@@ -1,7 +1,7 @@
 //! The parameters of the dispatch policy. Durations are in *rounds*; see [`crate::time_scale`].
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU16;
+use std::num::{NonZeroU8, NonZeroU16};
 use std::str::FromStr;
 
 use cep_layout::{Location, parse_size};
@@ -49,6 +49,9 @@ pub struct Settings {
     pub host_affinity: bool,
     /// The number of receivers that an idle node gets before any of them has completed a cell.
     pub initial_slot_count: NonZeroU16,
+    /// The number of threads on which a busy leader searches, including its own. With 1, equal inputs
+    /// give equal outputs. See `journal/parallel-searches.md`.
+    pub search_threads: NonZeroU8,
     /// Set by `rate:LOCATION=RATE` or `rate:LOCATION=OUT:IN`. Other rates are estimated.
     #[serde(skip)]
     pub link_rates: LinkRates,
@@ -68,6 +71,7 @@ impl Default for Settings {
             order_unshared: false,
             host_affinity: true,
             initial_slot_count: const { NonZeroU16::new(4).unwrap() },
+            search_threads: NonZeroU8::MIN,
             link_rates: LinkRates::new(),
         }
     }

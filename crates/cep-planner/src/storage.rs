@@ -1,7 +1,6 @@
 //! Which live holders store the cells of a version.
 
-use std::cell::OnceCell;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cep_layout::{ClassId, NodeId, Placement, SegmentId};
 use cep_messages::dispatch::Holdings;
@@ -45,10 +44,10 @@ pub struct ClassCells {
 struct RegionStorage {
     /// The number of live holders with an intact copy of each cell.
     replica_counts: CellCounts,
-    classes: OnceCell<SmallVec<[ClassCells; 2]>>,
-    replicas: OnceCell<SmallVec<[Replica; 3]>>,
+    classes: OnceLock<SmallVec<[ClassCells; 2]>>,
+    replicas: OnceLock<SmallVec<[Replica; 3]>>,
     /// The union of the intact cells of `replicas`.
-    stored_cells: OnceCell<CellMask>,
+    stored_cells: OnceLock<CellMask>,
 }
 
 #[derive(Debug)]
@@ -58,7 +57,7 @@ pub struct Storage {
     shares: FxHashMap<PeerKey, Share>,
     /// The keys of `shares` by node.
     holders: FxHashMap<NodeId, PeerKey>,
-    /// Changes whenever the stored cells may.
+    /// Changes whenever the stored cells may. It is never 0.
     pub revision: u64,
 }
 
@@ -69,7 +68,7 @@ impl Storage {
             regions: vec![RegionStorage::default(); layout.count_regions()],
             shares: FxHashMap::default(),
             holders: FxHashMap::default(),
-            revision: 0,
+            revision: 1,
         }
     }
 

@@ -1,6 +1,5 @@
 //! The slots of one node, and their limit.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
@@ -10,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::queue::{Credential, WaitQueue};
 use crate::peers::PeerKey;
+use parking_lot::Mutex;
 
 /// The duration of a start, and the time with few receivers that precedes one. A late answer is reported within it.
 const START_DURATION_S: f64 = 3.0;
@@ -66,7 +66,7 @@ struct Throttle {
     /// The time at which it ends, unless there is a further reason for it.
     expires_at: f64,
     /// Searches, which only read the state, append the receivers that they find no slot for.
-    queue: RefCell<WaitQueue>,
+    queue: Mutex<WaitQueue>,
     /// From this time on, a new request may exceed the limit by one slot. The congestion may be near
     /// the other receivers, and the node's rate then raises the limit.
     extra_slot_at: f64,
@@ -187,7 +187,7 @@ impl Gate {
         if let Some(slot) = self.slots.get(&key) {
             return is_replacement || now < slot.admitted_at + SLOT_DURATION_S;
         }
-        let (mut queue, slot_limit) = (throttle.queue.borrow_mut(), self.get_slot_limit(now));
+        let (mut queue, slot_limit) = (throttle.queue.lock(), self.get_slot_limit(now));
         let is_new = now < receiver.attached_at + SAMPLE_DURATION_S;
         if is_new && now >= throttle.extra_slot_at && self.slots.len() <= slot_limit {
             true
@@ -273,7 +273,7 @@ impl Gate {
 
     /// Returns the waiting receiver for which a slot is free.
     pub fn find_next_receiver(&self, now: f64) -> Option<PeerKey> {
-        let first = self.throttle.as_ref()?.queue.borrow().get_first()?;
+        let first = self.throttle.as_ref()?.queue.lock().get_first()?;
         (self.slots.len() < self.get_slot_limit(now)).then_some(first)
     }
 
@@ -426,7 +426,7 @@ impl Gate {
             address: self.address,
             is_admitted: self.slots.contains_key(&receiver),
             is_unresponsive,
-            waiter_count: (self.throttle.as_ref()).map_or(0, |it| it.queue.borrow().len() as u64),
+            waiter_count: (self.throttle.as_ref()).map_or(0, |it| it.queue.lock().len() as u64),
             receiver_count,
             has_announced,
         }

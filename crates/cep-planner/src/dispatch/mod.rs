@@ -3,9 +3,11 @@
 //! A source searches when it has gained capacity or cells, and a receiver when it has reported.
 //! Periodic searches make the planner live whatever those events and the samples miss.
 
+mod batch;
 mod order;
 mod outbox;
 mod search;
+mod threads;
 
 use std::collections::VecDeque;
 
@@ -14,6 +16,7 @@ use outbox::Outbox;
 pub use outbox::collect_cells;
 use slotmap::SecondaryMap;
 use smallvec::SmallVec;
+use threads::SearchThreads;
 
 use crate::admission::SlotChange;
 use crate::assignments::{ActiveAssignment, Piece};
@@ -54,6 +57,8 @@ struct Schedule {
     declined_offer_count: u32,
     /// Whether a receiver is queued for a search, and not only for `offer`.
     needs_search: bool,
+    /// Whether it is queued because its search in the last batch has found a route.
+    is_filling_window: bool,
 }
 
 #[derive(Debug, Default)]
@@ -69,6 +74,9 @@ pub struct Dispatcher {
     orphan_queue: VecDeque<PeerKey>,
     /// The incomplete receivers without an assignment, as of the last tick.
     idle_count: usize,
+    threads: SearchThreads,
+    /// The time from which even a small batch of searches runs.
+    next_batch_at: f64,
     pub outbox: Outbox,
 }
 
@@ -121,11 +129,14 @@ impl Dispatcher {
         !self.orphan_queue.is_empty()
     }
 
-    pub fn has_work(&self) -> bool {
+    pub fn has_work(&self, state: &State) -> bool {
         self.has_orphans()
             || !self.small_queue.is_empty()
-            || !self.holder_queue.is_empty()
-            || !self.receiver_queue.is_empty()
+            || self.count_queued() > 0 && self.get_batch_time(state) <= Some(state.now)
+    }
+
+    fn count_queued(&self) -> usize {
+        self.holder_queue.len() + self.receiver_queue.len()
     }
 
     /// Returns whether the next search of a receiver has been waiting since before `time`.
@@ -208,6 +219,12 @@ impl Dispatcher {
     /// Serves some queued holders and receivers. Holders go first, but neither queue starves the
     /// other. Returns the receivers that are idle, and whose unindexed cells may have a source.
     pub fn run_step(&mut self, state: &mut State) -> SmallVec<[PeerKey; 4]> {
+        if let Some(time) = self.get_batch_time(state) {
+            return match time <= state.now {
+                true => self.run_batch(state),
+                false => SmallVec::new(),
+            };
+        }
         let mut recipients = SmallVec::<[PeerKey; STEP_HOLDER_COUNT]>::new();
         for _ in 0..STEP_HOLDER_COUNT {
             if let Some(key) = self.holder_queue.pop_front()
@@ -237,17 +254,33 @@ impl Dispatcher {
 
     /// Gives a holder one assignment, and returns its receiver.
     fn serve_holder(&mut self, state: &mut State, holder: PeerKey) -> Option<PeerKey> {
-        if state.now < self.schedules[holder].retry_at
-            || state.network.is_suspect(state.now, holder)
-        {
+        if !self.may_search(state, holder) {
             return None;
         }
+        let found = self.search_receivers(state, holder);
+        self.apply_holder_search(state, holder, found)
+    }
+
+    fn may_search(&self, state: &State, holder: PeerKey) -> bool {
+        state.now >= self.schedules[holder].retry_at && !state.network.is_suspect(state.now, holder)
+    }
+
+    fn search_receivers(&self, state: &State, holder: PeerKey) -> Option<(PeerKey, Draft)> {
         let is_waiting = |key| self.waiting.contains_key(key);
         let versions = state.sampler.scan(&state.active_versions);
-        let found = versions
+        versions
             .filter(|id| state.versions[id].storage.find_share(holder).is_some())
             .take(state.time_scale.scale_scan(HOLDER_VERSION_COUNT))
-            .find_map(|&id| search::search_receivers(state, holder, id, &is_waiting));
+            .find_map(|&id| search::search_receivers(state, holder, id, &is_waiting))
+    }
+
+    /// Issues what the search of `holder` has `found`, and returns its receiver.
+    fn apply_holder_search(
+        &mut self,
+        state: &mut State,
+        holder: PeerKey,
+        found: Option<(PeerKey, Draft)>,
+    ) -> Option<PeerKey> {
         let schedule = &mut self.schedules[holder];
         let Some((key, draft)) = found else {
             schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
@@ -264,14 +297,11 @@ impl Dispatcher {
     /// Fills a receiver's window, and sends the new assignments.
     fn serve_receiver(&mut self, state: &mut State, key: PeerKey) {
         if let Some((source, region)) = self.schedules[key].offer.take() {
-            match search::evaluate_offer(state, key, source, region) {
-                Some(draft) => self.issue(state, key, &draft),
-                None => self.schedules[key].declined_offer_count += 1,
-            }
+            let draft = search::evaluate_offer(state, key, source, region);
+            self.apply_offer(state, key, draft);
         }
         if std::mem::take(&mut self.schedules[key].needs_search) {
-            self.schedules[key].declined_offer_count = 0;
-            self.share_late_assignments(state, key);
+            self.start_search(state, key);
             while let Some(draft) = search::search_sources(state, key) {
                 self.issue(state, key, &draft);
                 self.schedules[key].miss_count = 0;
@@ -285,18 +315,35 @@ impl Dispatcher {
                     return self.queue_receiver(state.now, key);
                 }
             }
-            let schedule = &mut self.schedules[key];
-            schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
-            let pause_s = get_retry_s(state, key, schedule.miss_count);
-            let peer_count = match state.assignments[key].assignments.is_empty() {
-                true => self.idle_count,
-                false => state.time_scale.active_count,
-            };
-            schedule.retry_at = state.now + pause_s.max(peer_count as f64 / MAX_RETRIES_PER_S);
-            state.gates.end_search(state.now, key);
-            self.offer_free_slots(state);
+            self.end_search(state, key);
         }
         self.finish_dispatch(state, key);
+    }
+
+    fn apply_offer(&mut self, state: &mut State, key: PeerKey, draft: Option<Draft>) {
+        match draft {
+            Some(draft) => self.issue(state, key, &draft),
+            None => self.schedules[key].declined_offer_count += 1,
+        }
+    }
+
+    fn start_search(&mut self, state: &mut State, key: PeerKey) {
+        self.schedules[key].declined_offer_count = 0;
+        self.share_late_assignments(state, key);
+    }
+
+    /// Records that a search of the receiver `key` has found nothing.
+    fn end_search(&mut self, state: &mut State, key: PeerKey) {
+        let schedule = &mut self.schedules[key];
+        schedule.miss_count = (schedule.miss_count + 1).min(MAX_MISS_COUNT);
+        let pause_s = get_retry_s(state, key, schedule.miss_count);
+        let peer_count = match state.assignments[key].assignments.is_empty() {
+            true => self.idle_count,
+            false => state.time_scale.active_count,
+        };
+        schedule.retry_at = state.now + pause_s.max(peer_count as f64 / MAX_RETRIES_PER_S);
+        state.gates.end_search(state.now, key);
+        self.offer_free_slots(state);
     }
 
     fn share_late_assignments(&mut self, state: &mut State, key: PeerKey) {

@@ -203,7 +203,7 @@ impl DemandIndex {
                     request.complete_entries.push_back(index);
                 }
                 entry.copied.set(0);
-                request.stored_revision.set(None);
+                request.stored_revision.set(0);
                 request.add_dense_cells(layout, index, cells.missing | cells.held);
                 self.update_entry(key, index, |entry| entry.set_cells(cells));
             }
@@ -336,7 +336,7 @@ impl DemandIndex {
         }
         request.add_dense_cells(layout, index, cells.missing | cells.held);
         request.entry_indexes.insert(region, index);
-        request.stored_revision.set(None);
+        request.stored_revision.set(0);
         if cells.missing == 0 {
             request.complete_entries.push_back(index);
         }

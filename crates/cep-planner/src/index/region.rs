@@ -1,9 +1,8 @@
 //! The demand for one region, and its relays.
 
-use std::cell::Cell;
-
 use crate::cells::{CellCounts, CellMask};
 use crate::peers::PeerKey;
+use crate::shared_value::SharedValue;
 
 /// The index of an entry in its request.
 pub type EntryIndex = u32;
@@ -66,7 +65,7 @@ pub struct Region {
     pub waiters: Members,
     pub relays: Members,
     /// The number of waiters when their selections were last found to need no union stage.
-    pub rejected_waiter_count: Cell<usize>,
+    pub rejected_waiter_count: SharedValue,
 }
 
 /// Inserts, replaces or removes the item of `list` at `index`, and updates `index`. Returns the item

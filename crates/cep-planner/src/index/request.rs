@@ -1,6 +1,5 @@
 //! The cells of one request. Only the [`DemandIndex`](super::DemandIndex) changes them.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -14,9 +13,10 @@ use super::unindexed::{RegionCells, UnindexedCells};
 use crate::cells::{CellMask, RegionId};
 use crate::layout::Layout;
 use crate::region_set::RegionSet;
+use crate::shared_value::SharedValue;
 
 /// The state of one request in one region.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Entry {
     pub region: RegionId,
     pub missing: CellMask,
@@ -28,7 +28,7 @@ pub struct Entry {
     /// The missing cells outside the window.
     pub(super) deferred: CellMask,
     /// The cells in which a search has found relays for all bytes. Holders do not examine them again.
-    pub copied: Cell<CellMask>,
+    pub copied: SharedValue,
     /// The entry's index in `Request::open_entries`, and in its region's lists.
     pub(super) open_index: u32,
     pub(super) waiter_index: u32,
@@ -44,7 +44,7 @@ impl Entry {
             held: 0,
             dense,
             deferred: 0,
-            copied: Cell::new(0),
+            copied: SharedValue::default(),
             open_index: UNLISTED,
             waiter_index: UNLISTED,
             relay_index: UNLISTED,
@@ -124,8 +124,8 @@ pub struct Request {
     /// Set for an ordered stream, and for the receiver of an agent.
     pub window: Option<Window>,
     pub missing_cell_count: u64,
-    /// The revision of the storage at which every missing cell of `entries` had a holder.
-    pub stored_revision: Cell<Option<u64>>,
+    /// The revision of the storage at which every missing cell of `entries` had a holder, or 0.
+    pub stored_revision: SharedValue,
     pub entries: Vec<Entry>,
     /// The entries that have needed cells, in any order.
     pub open_entries: Vec<EntryIndex>,
@@ -154,7 +154,7 @@ impl Request {
             can_stage: false,
             window: None,
             missing_cell_count: 0,
-            stored_revision: Cell::new(None),
+            stored_revision: SharedValue::default(),
             entries: Vec::new(),
             open_entries: Vec::new(),
             open_regions: RegionSet::default(),

@@ -78,7 +78,7 @@ impl DemandIndex {
                 .get_entry(index)
                 .copied
                 .update(|it| it & old_missing);
-            request.stored_revision.set(None);
+            request.stored_revision.set(0);
             request.add_dense_cells(layout, index, cells);
         }
         self.update_entry(key, index, |entry| {

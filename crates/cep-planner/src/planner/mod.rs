@@ -126,7 +126,7 @@ impl Planner {
                     .extend(self.dispatcher.run_step(&mut self.state));
             }
         }
-        self.dispatcher.has_work() || self.is_indexing() || self.has_flow_step()
+        self.dispatcher.has_work(&self.state) || self.is_indexing() || self.has_flow_step()
     }
 
     /// Records that the caller's thread has worked for `duration`. Searches shrink while it is busy.
@@ -141,7 +141,11 @@ impl Planner {
 
     /// Returns the time at which [`run_step`](Self::run_step) has work without any new event.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        self.next_tick_at
+        let batch_at = self.dispatcher.get_batch_time(&self.state);
+        // Rounding down would end the wait before the batch is due.
+        let batch_at =
+            batch_at.map(|time| Duration::from_secs_f64(time) + Duration::from_micros(1));
+        self.next_tick_at.into_iter().chain(batch_at).min()
     }
 
     /// Returns whether a snapshot is waiting to be indexed.

@@ -45,7 +45,7 @@ impl Planner {
             return RangeSet::new();
         };
         let (version, request) = (self.state.get_version(key), &self.state.index[key]);
-        let revision = Some(version.storage.revision);
+        let revision = version.storage.revision;
         if request.stored_revision.get() == revision {
             return RangeSet::new();
         }
@@ -56,7 +56,7 @@ impl Planner {
                 entry.missing & !version.get_stored_cells(entry.region),
             )
         }));
-        (request.stored_revision).set(revision.filter(|_| lost.is_empty()));
+        (request.stored_revision).set(revision * u64::from(lost.is_empty()));
         lost
     }
 

@@ -140,7 +140,7 @@ impl Stages {
         version: VersionId,
         (id, region): (RegionId, &Region),
     ) -> CellMask {
-        let min_count = 2 * region.rejected_waiter_count.get().max(1);
+        let min_count = 2 * region.rejected_waiter_count.get().max(1) as usize;
         if !(min_count..=MAX_WAITER_COUNT).contains(&region.waiters.workers.len()) {
             return 0;
         }
@@ -188,7 +188,7 @@ impl Stages {
                 .then(|| Overlap::estimate(state, version, (id, region), cells))
                 .filter(|it| it.sharing >= MIN_SHARING && it.coverage <= MAX_COVERAGE);
             let Some(overlap) = overlap else {
-                (region.rejected_waiter_count).set(region.waiters.workers.len());
+                (region.rejected_waiter_count).set(region.waiters.workers.len() as u64);
                 continue;
             };
             while cells != 0 && run_count < MAX_RUN_COUNT {
