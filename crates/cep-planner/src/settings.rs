@@ -29,6 +29,9 @@ pub struct Settings {
     /// receiving.
     #[serde(deserialize_with = "deserialize_non_negative")]
     pub cut_through_blocks: f64,
+    /// The size of an assignment above which the cost of a new connection to a worker falls.
+    #[serde(deserialize_with = "deserialize_non_negative")]
+    pub connection_bytes: f64,
     /// Whether idle holders stage hot cells.
     pub staging: bool,
     /// Whether workers stage the union of selections that overlap in part. It needs `staging`.
@@ -63,6 +66,7 @@ impl Default for Settings {
             round_count: 45.0,
             min_round_s: 0.04,
             cut_through_blocks: 6.0,
+            connection_bytes: 1e6,
             staging: true,
             union_stages: true,
             first_copy_flow: true,

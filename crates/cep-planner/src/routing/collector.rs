@@ -15,6 +15,8 @@ use crate::state::State;
 
 /// The number of a region's relays that are scanned, unless no holder has the cells.
 const SCAN_COUNT: usize = 256;
+/// The number that a busy leader scans at least for a worker with whole cells.
+const MIN_DENSE_SCAN_COUNT: usize = 64;
 /// The consecutive failures of relays after which a receiver uses an idle holder, and any holder.
 const IDLE_HOLDER_FAILURE_COUNT: u32 = 2;
 const ANY_HOLDER_FAILURE_COUNT: u32 = 8;
@@ -80,7 +82,9 @@ pub fn collect_candidates(
         router.add_work(1 + 2 * collector.result.list.len());
         return collector.result;
     }
-    if cells & region.relays.counts.select_positive() != 0 {
+    if collector.has_spare_holder(source) {
+        collector.result.copies[0].whole |= region.relays.dense_counts.select_positive();
+    } else if cells & region.relays.counts.select_positive() != 0 {
         collector.add_relays(source);
     }
     if subtracted.is_empty() {
@@ -193,6 +197,20 @@ impl Collector<'_> {
             })
     }
 
+    /// Returns whether a holder with spare capacity has most cells, and no stage or offer competes with it.
+    fn has_spare_holder(&self, source: Option<PeerKey>) -> bool {
+        let is_spare = |holder: &Candidate| {
+            2 * holder.offered.count_ones() > self.cells.count_ones()
+                && !holder.is_suspect
+                && holder.backlog_rounds.is_finite()
+                && source.is_none_or(|source| source == holder.key)
+                && self.router.is_spare_holder(holder.key)
+        };
+        self.lost == 0
+            && self.region.relays.stages.is_empty()
+            && self.result.list.iter().any(is_spare)
+    }
+
     /// Adds the latest connections, the peers of a small location, and then other relays.
     fn add_relays(&mut self, source: Option<PeerKey>) {
         let (state, time_scale, relays) = (self.state, &self.state.time_scale, &self.region.relays);
@@ -239,6 +257,15 @@ impl Collector<'_> {
         let source = source.and_then(|source| self.find_relay(source));
         let needs_relays = source.is_none_or(|relay| self.select_covered(&relay).is_none());
         let offered = self.cells & relays.counts.select_positive();
+        // A small quota goes to the workers that hold whole cells: their masks replace a sample.
+        let dense = self.cells & relays.dense_counts.select_positive();
+        let needs_dense = time_scale.is_leader_busy()
+            && self.subtracted.is_empty()
+            && self.lost == 0
+            && 2 * dense.count_ones() >= offered.count_ones();
+        if needs_dense {
+            scan_count = scan_count.max(MIN_DENSE_SCAN_COUNT);
+        }
         for (relays, is_stage) in [(&relays.stages, true), (&relays.workers, false)] {
             let may_connect = is_stage || self.connection_rounds < self.router.budget.rounds;
             self.quotas[0] = match may_connect && needs_relays || !is_large {
@@ -249,6 +276,9 @@ impl Collector<'_> {
                 let has_all_cells = offered & !self.result.copies[0].whole == 0;
                 if self.quotas[0] == 0 && has_all_cells && scan_count <= SCAN_COUNT {
                     break;
+                }
+                if needs_dense && !is_stage && relay.held & relay.dense & self.cells == 0 {
+                    continue;
                 }
                 let is_new = relay.cells & self.cells != 0 && !known.contains(&relay.key);
                 if is_new && (is_stage || self.get_depth(relay.key) < max_depth) {

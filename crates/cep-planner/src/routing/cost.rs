@@ -89,7 +89,10 @@ impl Step<'_> {
         let target_count = router.count_cells(router.get_target_bytes(source.key));
         let full_count = target_count.min(self.cells.count_ones());
         let (cells, due_at) = self.select_available_cells(source, full_count);
-        let cells = self.select_cheapest_cells(source, cells);
+        let cells = match source.entry.is_none() && router.is_spare_holder(source.key) {
+            true => cells,
+            false => self.select_cheapest_cells(source, cells),
+        };
         let scope = self.candidates.get_scope(cells & source.offered) & self.points;
         let points = match scope & source.points {
             0 => self.points * Points::from(self.is_first),

@@ -153,7 +153,8 @@ fn select_similar_cells(
     let mut replicas = router.version.get_replicas(id).iter();
     let replica = replicas.find(|replica| replica.holder == leg.source);
     let cells = cells & replica.map_or(0, |replica| replica.intact);
-    if cells == 0 || leg.duplicate_share > 0.9 || router.budget.is_small {
+    let takes_duplicates = leg.duplicate_share > 0.9 || router.is_spare_holder(leg.source);
+    if cells == 0 || takes_duplicates || router.budget.is_small {
         return cells;
     }
     let relays = &router.get_region(id).relays;

@@ -22,6 +22,9 @@ pub const CANDIDATE_COUNT: usize = 16;
 /// The cost per open connection of another one, and per queued assignment of half of one. It bounds
 /// the handshakes of a peer and the leader's work per byte.
 pub const OVERHEAD_ROUNDS: f64 = 0.05;
+/// The price and the backlog below which a holder has spare capacity.
+const MAX_SPARE_PRICE: f64 = 0.75;
+const MAX_SPARE_BACKLOG_ROUNDS: f64 = 1.0;
 /// The longest wait for cells that a relay is still receiving. A relay defers a pull for longer.
 pub const MAX_WAIT_S: f64 = 5.0;
 
@@ -42,10 +45,14 @@ pub fn get_assignment_bytes(state: &State, key: PeerKey) -> f64 {
 }
 
 /// Returns the cost of a new connection from `key` to a worker. A region with few relays offers no
-/// choice.
+/// choice, and a large assignment takes much longer than its handshake.
 pub fn get_connection_rounds(state: &State, key: PeerKey, region: &Region) -> f64 {
+    if region.relays.len() <= CANDIDATE_COUNT {
+        return 0.0;
+    }
     let connection_count = state.histories[key].get_connections().len();
-    OVERHEAD_ROUNDS * connection_count as f64 * f64::from(region.relays.len() > CANDIDATE_COUNT)
+    let share = (state.settings.connection_bytes / get_assignment_bytes(state, key)).min(1.0);
+    OVERHEAD_ROUNDS * connection_count as f64 * share
 }
 
 pub struct Router<'a> {
@@ -132,6 +139,20 @@ impl<'a> Router<'a> {
                 };
                 united & self.version.select_exclusive_cells(id, is_busy)
             }
+        }
+    }
+
+    /// Returns whether `holder` has so much spare capacity that a busy leader compares no worker with
+    /// it. Such a route costs the leader least, and no worker's cores send its bytes.
+    pub fn is_spare_holder(&self, holder: PeerKey) -> bool {
+        self.time_scale.is_leader_busy() && {
+            let uplink = self.network.get_uplink(holder);
+            let backlog_rounds = uplink.get_backlog_s(self.request.share) / self.time_scale.round_s;
+            uplink.price.max(uplink.duplicate_price) < MAX_SPARE_PRICE
+                && backlog_rounds
+                    < MAX_SPARE_BACKLOG_ROUNDS.min(self.budget.rounds - MAX_SPARE_PRICE)
+                && !self.state.gates.is_throttled(holder)
+                && self.network.iter_locations(self.key).next().is_none()
         }
     }
 
