@@ -25,6 +25,16 @@ pub(super) struct ChainTable {
     pub positions: BTreeMap<VersionId, (VersionId, LayerIndex)>,
 }
 
+/// What `--skip-unchanged` has omitted. Snapshots of format 5 have a [`ChainTable`] without it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct InheritanceTable {
+    /// For each open child, the parent's files that each publication has omitted.
+    pub inherited_files: BTreeMap<VersionId, BTreeMap<PublicationId, Arc<RangeSet>>>,
+    /// The segments of each layer that all their publishers must publish into its children, so that they
+    /// hold the same ones again. Otherwise each would supersede the other's in turn.
+    pub republished_segments: BTreeMap<VersionId, Arc<RangeSet>>,
+}
+
 /// A version that has been sealed in a chain. It stays after its removal, since later ones build on it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ChainMember {

@@ -9,18 +9,8 @@ use std::sync::Arc;
 use cep_layout::{FileId, FileTable, NodeId, RangeSet, VersionId, VersionName};
 use cep_messages::catalog::{MAX_RECORDED_RUN_COUNT, REMOVALS_SEPARATOR};
 use cep_messages::publication::PublicationId;
-use serde::{Deserialize, Serialize};
 
 use super::{Catalog, NodeRuns, OpenChild, OpenVersion, SealError, SealedContent, SharedChain};
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct InheritanceTable {
-    /// For each open child, the parent's files that each publication has omitted.
-    pub inherited_files: BTreeMap<VersionId, BTreeMap<PublicationId, Arc<RangeSet>>>,
-    /// The segments of each layer that all their publishers must publish into its children, so that they
-    /// hold the same ones again. Otherwise each would supersede the other's in turn.
-    pub republished_segments: BTreeMap<VersionId, Arc<RangeSet>>,
-}
 
 /// The parent's files that one included publication has omitted.
 struct Omission {

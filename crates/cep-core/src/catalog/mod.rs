@@ -55,7 +55,7 @@ use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
 
 pub use assembly::Assembly;
-use chain_table::ChainTable;
+use chain_table::{ChainTable, InheritanceTable};
 pub use chain_table::{OpenChild, SharedChain};
 pub use exclusions::CopyExclusions;
 use exclusions::DrainedFiles;
@@ -63,7 +63,6 @@ pub(crate) use format_1::CatalogV1;
 pub(crate) use format_2::CatalogV2;
 pub(crate) use format_3::CatalogV3;
 pub(crate) use format_4::CatalogV4;
-use inheritance::InheritanceTable;
 pub use inheritance::InheritedFiles;
 pub use inventory::Inventory;
 pub use open::{OpenVersion, SealedContent};
