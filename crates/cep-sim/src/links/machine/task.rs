@@ -28,6 +28,7 @@ struct Entry {
 pub(super) struct Task {
     pub host: HostIndex,
     pub positions: Positions,
+    pub cells: RangeSet,
     /// The positions that it has yet to take. They may include unselected ones.
     pub missing: PositionSet,
     entries: VecDeque<Entry>,
@@ -49,6 +50,7 @@ impl Task {
             host,
             missing: positions.expand_cells(&cells).iter().collect(),
             positions,
+            cells,
             entries: VecDeque::new(),
             backlog_bytes: 0,
             remaining_bytes,
