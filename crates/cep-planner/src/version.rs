@@ -15,6 +15,8 @@ pub struct Version {
     pub layout: Layout,
     pub storage: Storage,
     pub first_copies: FirstCopies,
+    /// The time before which no region is examined for a union stage.
+    pub union_scan_at: f64,
 }
 
 impl Version {
@@ -24,6 +26,7 @@ impl Version {
             storage: Storage::new(&layout, placement),
             layout,
             first_copies: FirstCopies::default(),
+            union_scan_at: 0.0,
         }
     }
 

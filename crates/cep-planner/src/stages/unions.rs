@@ -20,6 +20,11 @@ use crate::state::State;
 const MIN_SHARING: f64 = 1.8;
 /// The share of a waiter's bytes above which the most similar other waiter is a sufficient relay.
 const MAX_COVERAGE: f64 = 0.85;
+/// The share of the waiters' remaining time that the busiest holder must need without stages. Planning
+/// saturates holders with slack too, and a stage then only adds to the downloads that decide the job.
+const MIN_HOLDER_UTILIZATION: f64 = 0.8;
+/// The number of relays of a typical route, which leave the rest to a holder.
+const ROUTE_RELAY_COUNT: usize = 2;
 /// The bytes that the stages of a worker may have to send, over those of its own request. The
 /// estimates of rates are no use here: they are low while the workers wait for the holders.
 const MAX_UPLOAD_FACTOR: f64 = 2.0;
@@ -45,6 +50,8 @@ struct Overlap {
     coverage: f64,
     /// The share of the bytes that any waiter needs.
     union_share: f64,
+    /// The copies of those bytes that holders would send without a stage.
+    holder_copies: f64,
 }
 
 impl Overlap {
@@ -72,19 +79,27 @@ impl Overlap {
         let selections = list_selections(state, region, cells);
         let sampled = state.sampler.sample(&selections, SAMPLED_WAITER_COUNT);
         let masks: SmallVec<[u64; SAMPLED_WAITER_COUNT]> = sampled.map(select_leaves).collect();
-        let (mut needed_count, mut covered_count, mut union) = (0, 0, 0);
-        for (index, mask) in masks.iter().enumerate() {
+        let (mut needed_count, mut covered_count, mut duplicate_count, mut union) = (0, 0, 0, 0);
+        for (index, &mask) in masks.iter().enumerate() {
             let others = masks[..index].iter().chain(&masks[index + 1..]);
-            let common_counts = others.map(|other| (mask & other).count_ones());
+            let select_covered = |leaves: u64| {
+                let common = others.clone().map(|other| leaves & other);
+                common.max_by_key(|leaves| leaves.count_ones()).unwrap_or(0)
+            };
+            let shared = mask & others.clone().fold(0, |union, other| union | other);
+            let rest = (0..ROUTE_RELAY_COUNT).fold(shared, |rest, _| rest & !select_covered(rest));
             needed_count += mask.count_ones();
-            covered_count += common_counts.max().unwrap_or(0);
+            covered_count += select_covered(mask).count_ones();
+            duplicate_count += rest.count_ones();
             union |= mask;
         }
         let scale = selections.len() as f64 / masks.len().max(1) as f64;
+        let count_copies = |count| scale * f64::from(count) / f64::from(union.count_ones().max(1));
         Self {
-            sharing: scale * f64::from(needed_count) / f64::from(union.count_ones().max(1)),
+            sharing: count_copies(needed_count),
             coverage: f64::from(covered_count) / f64::from(needed_count.max(1)),
             union_share: f64::from(union.count_ones()) / f64::from(u64::BITS),
+            holder_copies: 1.0 + count_copies(duplicate_count),
         }
     }
 }
@@ -111,6 +126,15 @@ impl Host {
         let cell_count = byte_count.min(MAX_WORKER_STAGED_BYTES) >> cell_shift;
         cell_count.saturating_sub(self.cell_count) * u64::from(is_usable)
     }
+}
+
+/// Returns the longest time that a holder of `version` needs for the first copies of all jobs.
+fn get_first_copy_s(state: &State, version: VersionId) -> f64 {
+    let get_time = |holder| {
+        state.get_first_copy_bytes(holder) as f64 / state.network.get_uplink(holder).bytes_per_s
+    };
+    let holders = state.versions[&version].storage.iter_holders();
+    holders.map(get_time).fold(0.0, f64::max)
 }
 
 fn list_selections<'a>(state: &'a State, region: &Region, cells: CellMask) -> Vec<&'a Selection> {
@@ -159,7 +183,9 @@ impl Stages {
 
     /// Splits the cells of a version that many workers need in part among those workers.
     pub fn stage_unions(&mut self, state: &mut State, version: VersionId) {
-        if !state.index.iter().any(|(_, request)| request.can_stage) {
+        if state.now < state.versions[&version].union_scan_at
+            || !state.index.iter().any(|(_, request)| request.can_stage)
+        {
             return;
         }
         let mut hosts = BTreeMap::<PeerKey, Host>::new();
@@ -181,7 +207,7 @@ impl Stages {
             let cells = self.select_candidate_cells(state, version, (id, region));
             (cells != 0).then_some((id, region, cells))
         });
-        let mut run_count = 0;
+        let (first_copy_s, mut run_count, mut pause_s) = (get_first_copy_s(state, version), 0, 0.0);
         for (id, region, mut cells) in candidates.take(MAX_REGION_COUNT / 4) {
             let mut waiters = region.waiters.workers.iter();
             let overlap = (waiters.any(|waiter| state.index[waiter.key].can_stage))
@@ -191,6 +217,13 @@ impl Stages {
                 (region.rejected_waiter_count).set(region.waiters.workers.len() as u64);
                 continue;
             };
+            let time_scale = state.get_time_scale(region.waiters.workers[0].key);
+            let holder_s = overlap.holder_copies * first_copy_s;
+            if holder_s < MIN_HOLDER_UTILIZATION * time_scale.time_left_s {
+                // The times change, so the region stays a candidate.
+                pause_s = time_scale.round_s;
+                continue;
+            }
             while cells != 0 && run_count < MAX_RUN_COUNT {
                 let waiters = (state.sampler).sample(&region.waiters.workers, SAMPLED_WAITER_COUNT);
                 let choices = waiters.filter_map(|&Member { key, .. }| {
@@ -223,6 +256,9 @@ impl Stages {
                         SelectionItem::new(run.file, Some(extent))
                     }));
             }
+        }
+        if let Some(version) = state.versions.get_mut(&version) {
+            version.union_scan_at = state.now + pause_s;
         }
         for (key, mut host) in hosts {
             // The selection is invalid if it has no bytes or too many unrelated strides.

@@ -310,6 +310,18 @@ fn union_stages_start_only_if_the_holder_is_saturated() {
 }
 
 #[test]
+fn union_stages_do_not_start_if_a_saturated_holder_has_slack() {
+    // Each worker selects 2 of 6 columns, so 2 relays have all its bytes.
+    let pairs = (0..6).flat_map(|left| (0..left).map(move |right| [left, right]));
+    let workers = pairs.map(|pair| json!(pair.map(|column| [column * 4096, 4096, 24_576, 320])));
+    let workers = Vec::from_iter(workers);
+    let mut workload = build_workload(&[json!([[0, 8 * MB]])], &workers, json!([]));
+    workload.holders[0].upload_bytes_per_s = (6 * MB).try_into().unwrap();
+    let summary = run(&workload, vec![0]);
+    assert_eq!(summary.stage_sent_bytes, 0, "{summary:?}");
+}
+
+#[test]
 fn workers_do_not_wait_for_the_union_stages_of_failed_workers() {
     let faults = ["kill", "pause", "partition"]
         .iter()
