@@ -43,6 +43,7 @@ GENERATOR_MODULES = (
     "family",
     "generate",
     "generate_extended",
+    "patches",
     "segments",
     "workload",
 )

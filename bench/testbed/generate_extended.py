@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Write a workload of any kind as JSON to standard output.
 
-The kinds are those of `generate.py`, `family`, `irregular`, and variants of `mixed` with faults.
+The kinds are those of `generate.py`, `family`, `irregular`, `patches`, and variants of `mixed`.
 """
 
 from __future__ import annotations
@@ -14,6 +14,7 @@ from dataclasses import replace
 import family
 import generate
 import irregular
+import patches
 from generate import SCALES, Scale
 from workload import SMALL_REQUEST_BYTES, Fault, Holder, Worker, Workload
 
@@ -106,6 +107,8 @@ KINDS = [
     *generate.KINDS,
     "family",
     "irregular",
+    "patches",
+    "unnamed-patches",
     "spread-hotspot",
     "basins-scheduler-pause",
     *VARIANTS,
@@ -118,6 +121,12 @@ def build_workload(kind: str, scale_name: str, seed: int) -> Workload:
         return family.build_workload(scale_name, seed)
     if kind == "irregular":
         return irregular.build_workload(scale_name, seed)
+    if kind == "patches":
+        return patches.build_workload(scale_name, seed)
+    if kind == "unnamed-patches":
+        base = patches.build_workload(scale_name, seed)
+        workers = [replace(worker, job=None) for worker in base.workers]
+        return replace(base, name=f"{kind}-{scale_name}", workers=workers)
     if kind == "spread-hotspot":
         base, rng = generate.build_workload("hotspot", scale_name, seed), random.Random(seed)
         limit_s = generate.SCALES[scale_name].nominal_s

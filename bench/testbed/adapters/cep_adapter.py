@@ -114,6 +114,7 @@ class CepAdapter(Adapter):
     def get_worker_command(self, worker: Worker) -> Command:
         command = [
             *self._build_location_prefix(self._racks[worker.id]),
+            *(["env", f"CEP_JOB={worker.job}"] if worker.job else []),
             *self._build_command("reader", "get", VERSION_NAME),
             *("--selection", self._get_selection_path(worker.id)),
             *("--json", "--linger", self._linger),
