@@ -15,13 +15,14 @@ mod leader_thread;
 mod liveness;
 mod node_secrets;
 mod outbox;
+mod request_commit;
 mod request_queue;
 mod revocation;
 mod table;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use cep_core::status::{CopyRunTable, OriginTable};
@@ -74,7 +75,7 @@ impl Sessions {
         Ok(Self(Arc::new_cyclic(|shared| Shared {
             catalog: CatalogService::new(raft.clone()),
             leader,
-            request_queues: RequestQueues::start(shared),
+            request_queues: start_request_queues(shared.clone()),
             liveness: Liveness::start(),
             raft,
             endpoint,
@@ -96,4 +97,15 @@ impl Sessions {
         self.0.leader.wait_for_exit().await;
         io::Error::other("it has panicked")
     }
+}
+
+fn start_request_queues(shared: Weak<Shared>) -> RequestQueues {
+    RequestQueues::start(move |batch| {
+        let sessions = shared.upgrade().map(Sessions);
+        async move {
+            if let Some(sessions) = sessions {
+                sessions.commit_batch(batch).await;
+            }
+        }
+    })
 }

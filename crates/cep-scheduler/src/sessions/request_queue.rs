@@ -3,17 +3,14 @@
 //! A job's tasks all register within a second. A call waits here as a small value, and not as a task of the
 //! runtime, and few are in the log's pipeline at a time. See `journal/simultaneous-start.md`.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use cep_core::leader::{PeerKind, RequestedSession};
 use cep_messages::admin::WorkerOrigin;
-use cep_messages::log::{Applied, CommandResult, RequestCommand};
-use cep_messages::session::Reply;
+use cep_messages::log::RequestCommand;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::client::{Caller, SessionRoute};
-use super::leader_thread::add_request_time;
-use super::{Sessions, Shared};
 
 const MAX_BATCH_LENGTH: usize = 256;
 /// The limit of the proposed calls of one queue without a result. Any other command waits for these at most.
@@ -33,7 +30,7 @@ pub(super) struct PendingAttachment {
     pub origin: Option<WorkerOrigin>,
 }
 
-type QueuedCall = Box<(RequestChange, Caller)>;
+pub(super) type QueuedCall = Box<(RequestChange, Caller)>;
 
 /// The slots of the connections bound the lengths of both queues.
 pub(super) struct RequestQueues {
@@ -44,18 +41,13 @@ pub(super) struct RequestQueues {
 
 impl RequestQueues {
     /// Spawns a task for each queue. They end when the result is dropped.
-    pub fn start(shared: &Weak<Shared>) -> Self {
+    pub fn start<F>(commit: impl Fn(Vec<QueuedCall>) -> F + Clone + Send + 'static) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let [foreground, background] = [(); 2].map(|()| {
             let (sender, calls) = mpsc::unbounded_channel();
-            let shared = shared.clone();
-            tokio::spawn(commit_queue(calls, move |batch| {
-                let shared = shared.upgrade();
-                async move {
-                    if let Some(shared) = shared {
-                        Sessions(shared).commit_batch(batch).await;
-                    }
-                }
-            }));
+            tokio::spawn(commit_queue(calls, commit.clone()));
             sender
         });
         Self {
@@ -88,70 +80,6 @@ where
             commit.await;
             drop(slots);
         });
-    }
-}
-
-impl Sessions {
-    async fn commit_batch(&self, batch: Vec<QueuedCall>) {
-        // A late registration of an ended process would replace the incarnation of its rerun.
-        let is_open =
-            |call: &QueuedCall| (call.0.attachment.iter()).all(|it| !it.route.is_closed());
-        let (commands, callers): (Vec<_>, Vec<_>) = (batch.into_iter().filter(is_open))
-            .map(|call| {
-                let (change, caller) = *call;
-                let command = add_request_time(&self.0.raft, change.command);
-                (command, (caller, change.attachment))
-            })
-            .unzip();
-        let results = self.0.raft.propose_batch(commands).await;
-        let results = results.unwrap_or_else(|error| vec![Err(error); callers.len()]);
-        for ((caller, attachment), result) in callers.into_iter().zip(results) {
-            self.answer_call(caller, attachment, result);
-        }
-    }
-
-    fn answer_call(
-        &self,
-        caller: Caller,
-        attachment: Option<PendingAttachment>,
-        result: CommandResult,
-    ) {
-        match (result, attachment) {
-            (Ok(Applied::Registered(peer)), Some(mut attachment)) => {
-                if let RequestedSession::Worker(worker) = &mut attachment.session {
-                    worker.peer = peer;
-                }
-                self.attach_session(attachment);
-            }
-            (result, _) => caller.send_reply(result.map(|_| Reply::Finished)),
-        }
-    }
-
-    /// Passes `attachment` to the leader thread, which answers it in order with the notices of its session.
-    pub(super) fn attach_session(&self, attachment: PendingAttachment) {
-        let PendingAttachment {
-            route,
-            session,
-            origin,
-        } = attachment;
-        let identity = &route.client.identity;
-        match (&session, origin) {
-            (RequestedSession::Holder { node, location, .. }, _) => {
-                (self.0.catalog).set_node_location(&identity.name, *node, location);
-            }
-            (RequestedSession::Worker(worker), Some(origin)) => self.0.raft.read(|state| {
-                let mut origins = self.0.origins.lock();
-                origins.insert(
-                    &state.requests,
-                    &identity.name,
-                    worker.stored.request,
-                    &origin,
-                );
-            }),
-            _ => {}
-        }
-        let session = session.with_weight(identity.weight);
-        self.0.leader.attach(route, session);
     }
 }
 
