@@ -77,11 +77,29 @@ impl CatalogService {
         call: CatalogCall,
     ) -> Result<CatalogReply, CallError> {
         check_role(identity, &call)?;
-        let service = Self {
-            proposer: proposer.clone(),
-            ..self.clone()
-        };
-        service.execute_call(identity, call).await
+        // Every task makes these calls, and the future of the others has several kilobytes.
+        match call {
+            CatalogCall::Resolve {
+                name,
+                paths,
+                extent,
+            } => self.resolve_paths(&name, &paths, extent).await,
+            CatalogCall::GetRecords {
+                version,
+                selection,
+                start,
+            } => {
+                self.list_records(version, |sealed| sealed.list_records(&selection, start))
+                    .await
+            }
+            call => {
+                let service = Self {
+                    proposer: proposer.clone(),
+                    ..self.clone()
+                };
+                Box::pin(service.execute_call(identity, call)).await
+            }
+        }
     }
 
     /// Answers a repetition of `call`, whose final command has had `result`. It does what the first attempt
@@ -114,20 +132,10 @@ impl CatalogService {
         call: CatalogCall,
     ) -> Result<CatalogReply, CallError> {
         match call {
-            CatalogCall::Resolve {
-                name,
-                paths,
-                extent,
-            } => self.resolve_paths(&name, &paths, extent).await,
-            CatalogCall::ResolveLatest(name) => self.resolve_latest(&name).await,
-            CatalogCall::GetRecords {
-                version,
-                selection,
-                start,
-            } => {
-                self.list_records(version, |sealed| sealed.list_records(&selection, start))
-                    .await
+            CatalogCall::Resolve { .. } | CatalogCall::GetRecords { .. } => {
+                unreachable!("handle_call answers lookups")
             }
+            CatalogCall::ResolveLatest(name) => self.resolve_latest(&name).await,
             CatalogCall::GetNodeRecords {
                 node,
                 version,

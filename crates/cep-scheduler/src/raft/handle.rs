@@ -86,7 +86,8 @@ impl RaftHandle {
     /// Costs one round trip to a quorum. Fails with [`CallError::Retry`] on a follower.
     pub async fn wait_for_read_barrier(&self) -> Result<(), CallError> {
         let raft = self.get_raft()?;
-        self.run_while_serving(async {
+        // Boxed, since most calls that may wait for it never do.
+        Box::pin(self.run_while_serving(async {
             while raft
                 .ensure_linearizable(ReadPolicy::ReadIndex)
                 .await
@@ -95,7 +96,7 @@ impl RaftHandle {
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
             Ok(())
-        })
+        }))
         .await
     }
 

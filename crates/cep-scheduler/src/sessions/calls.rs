@@ -60,7 +60,7 @@ impl Sessions {
             get_author(&client.identity),
             call.get_attempt(),
         );
-        let proposer = Box::pin(proposer).await?;
+        let proposer = proposer.await?;
         // The first attempt may have ended the caller's own right.
         if let Some(result) = proposer.find_earlier_result()? {
             return Box::pin(self.resume_call(call, result))
@@ -98,7 +98,7 @@ impl Sessions {
         };
         if check_right().is_err() {
             // A deposed leader may not have heard that the right was granted.
-            Box::pin(self.0.raft.wait_for_read_barrier()).await?;
+            self.0.raft.wait_for_read_barrier().await?;
             check_right()?;
         }
         // The calls of other roles fail for that reason.
@@ -174,7 +174,7 @@ impl Sessions {
                 }))
             }
             Call::Catalog(call, _) => {
-                let result = Box::pin(self.0.catalog.handle_call(identity, proposer, call)).await;
+                let result = self.0.catalog.handle_call(identity, proposer, call).await;
                 // The result may come from a later state than the first check.
                 if !matches!(right, Some(Right::Publish(_))) || result.is_err() {
                     check_right()?;
@@ -258,7 +258,7 @@ impl Sessions {
             Ok(view) => view,
             // A deposed leader may not have heard of the version.
             Err(_) => {
-                Box::pin(self.0.raft.wait_for_read_barrier()).await?;
+                self.0.raft.wait_for_read_barrier().await?;
                 self.0.raft.read(get_view)?
             }
         };

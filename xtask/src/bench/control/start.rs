@@ -1,14 +1,19 @@
 //! `bench start`: all tasks of a site start at once on real schedulers, and make the calls of `cep get`.
 //!
 //! Each host has one connection, as its agent does. Its receiver registers when its first task has its
-//! layout. Nothing is planned, so the result is the cost of the requests themselves.
+//! layout. Nothing is planned, so the result is the cost of the requests themselves. With any
+//! `--kill-leader-at`, the leader is killed before the outcomes.
+//!
+//! This process needs more CPU time than the leader, so the times are upper bounds.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use cep_core::counter_history::CounterHistory;
 use cep_layout::{NamedPattern, Pattern, RequestId, VersionId};
-use cep_messages::session::{AgentRegistration, Outcome, Registration, WorkerRegistration};
+use cep_messages::dispatch::{DOWNLOAD_REPORT_INTERVAL, Download, WorkerReport};
+use cep_messages::session::{AgentRegistration, Outcome, Registration, Report, WorkerRegistration};
 use cep_peer::{Query, SchedulerClient, Session, SessionEvent};
 use cep_transport::{Config, Endpoint};
 use futures_util::future::try_join_all;
@@ -26,6 +31,7 @@ use crate::bench::sessions::find_leader;
 use crate::usage::read_thread_cpu_seconds;
 
 const SCHEDULER_COUNT: usize = 3;
+const REPORT_COUNT: u32 = 3;
 /// Longer than the delay of the clients' standby connections.
 const SETTLE_DURATION: Duration = Duration::from_millis(2500);
 
@@ -83,6 +89,11 @@ async fn run_phases(arguments: &Arguments, site: &Site, cluster: &Cluster) -> Re
     phase.print_usage(tasks.len())?;
 
     let mut sessions = Vec::from_iter(tasks.into_iter().map(|task| task.session));
+    let phase = Phase::begin(cluster, phase.leader)?;
+    send_counters(&sessions).await;
+    println!("counters, for each report:");
+    phase.print_usage(sessions.len() * REPORT_COUNT as usize)?;
+
     if arguments.kill_leader_at.is_some() {
         let mut phase = Phase::begin(cluster, phase.leader)?;
         kill(Pid::from_raw(phase.leader_pid as i32), Signal::SIGKILL)?;
@@ -108,6 +119,25 @@ async fn run_phases(arguments: &Arguments, site: &Site, cluster: &Cluster) -> Re
     let times = (try_join_all(tasks).await?.into_iter()).collect::<Result<Vec<_>>>()?;
     phase.print_times("outcomes", times.iter().copied());
     phase.print_usage(times.len())
+}
+
+/// Sends the counters of each session, as a task does while it receives bytes.
+async fn send_counters(sessions: &[Session]) {
+    let mut history = CounterHistory::new(Duration::ZERO, 0);
+    for index in 1..=REPORT_COUNT {
+        let (now, held_bytes) = (DOWNLOAD_REPORT_INTERVAL * index, u64::from(index) << 20);
+        history.record_value(now, held_bytes);
+        for session in sessions {
+            session.send(Report::Worker(WorkerReport::Download(Download {
+                held_bytes,
+                received_bytes: history.list_samples(now),
+                max_bytes_per_s: None,
+                path_bytes_per_s: None,
+                agent_receiver: None,
+            })));
+        }
+        sleep(DOWNLOAD_REPORT_INTERVAL).await;
+    }
 }
 
 /// Returns the query that `cep get --range` makes for `task`.
