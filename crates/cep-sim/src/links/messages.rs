@@ -7,7 +7,6 @@ use cep_layout::Selection;
 use cep_messages::pull::{BlockOutcome, Pull};
 
 use super::ids::{HostIndex, PeerIndex};
-use super::machine::Job;
 use super::network::Route;
 use super::scheduler::{SessionInput, SessionOutput};
 
@@ -45,6 +44,15 @@ pub(super) enum Event {
     LossReport,
     /// The links' counters are read for the timeline.
     Sample,
+}
+
+/// The work of a machine's cores.
+pub(super) enum Job {
+    /// Answers the first pull in the send queue of a host.
+    Send(HostIndex),
+    Receive(Connection, Box<Response>),
+    /// Writes a part of the backlog of the task with this index.
+    Write(usize),
 }
 
 /// One TCP connection from a receiver to the range server of a process.

@@ -33,9 +33,9 @@ pub use dataset::Dataset;
 pub use events::EventQueue;
 use host::{Host, Peer};
 pub use ids::{HostIndex, find_host};
-use machine::{Job, Machine, MachineStatistics};
-pub use machine::{MachineOptions, MachineSample, MachineSummary};
-use messages::{Connection, Event, Message, Response};
+use machine::Machine;
+pub use machine::MachineOptions;
+use messages::{Connection, Event, Job, Message, Response};
 use network::{Network, Route};
 use rustc_hash::FxHashMap;
 pub use scheduler::{
@@ -43,8 +43,8 @@ pub use scheduler::{
 };
 pub use seal::Log;
 use seal::VERSION;
-use summary::Statistics;
-pub use summary::Summary;
+pub use summary::{MachineSample, MachineSummary, Summary};
+use summary::{MachineStatistics, Statistics};
 use tcp::Socket;
 pub use workload::{Fault, FaultAction, Node, Rack, SharedHost, Workload, WorkloadError};
 

@@ -7,8 +7,7 @@ use cep_layout::{LEAF_BYTES, RangeSet};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest, Pull};
 
 use super::ids::PeerIndex;
-use super::machine::Job;
-use super::messages::{Connection, Event, HANDSHAKE_BYTES, Message, Request, Response};
+use super::messages::{Connection, Event, HANDSHAKE_BYTES, Job, Message, Request, Response};
 use super::send_queue::{DeferredPull, PendingPull};
 use super::store::count_payload_bytes;
 use super::{HostIndex, Simulation};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::{MachineSummary, SchedulerUsage};
+use super::SchedulerUsage;
 
 /// The result of a run. Byte counts include proofs, handshakes and control messages.
 #[derive(Clone, Debug, Serialize)]
@@ -54,4 +54,36 @@ pub(super) struct Statistics {
     /// The bytes that each group of links had carried at the start of each interval.
     pub(super) samples: Vec<[u64; 4]>,
     pub(super) bottleneck_counts: BTreeMap<String, u64>,
+}
+
+/// Cumulative counters at one time.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct MachineSample {
+    pub time_s: f64,
+    /// The CPU time that the leader has been charged.
+    pub leader_busy_s: f64,
+    pub report_count: u64,
+    pub snapshot_count: u64,
+    /// The payload that each holder has sent.
+    pub holder_sent_bytes: Vec<u64>,
+    pub host_sent_bytes: u64,
+    /// The mean time for which the cores of a host have been busy.
+    pub host_busy_s: f64,
+    pub incomplete_count: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct MachineSummary {
+    pub samples: Vec<MachineSample>,
+    /// Until 90% of the hosts were complete: the share of the time in which a host had subscribed tasks and idle cores.
+    pub wait_share: f64,
+    /// For each task in ascending order, the time from its subscription to its first byte, and to its last.
+    pub first_byte_s: Vec<f64>,
+    pub task_duration_s: Vec<f64>,
+}
+
+#[derive(Default)]
+pub(super) struct MachineStatistics {
+    pub samples: Vec<MachineSample>,
+    pub wait_share: Option<f64>,
 }

@@ -7,8 +7,6 @@ use std::time::Duration;
 use cep_layout::{LEAF_BYTES, RangeSet, SegmentId};
 use rustc_hash::FxHashMap;
 
-use super::MachineOptions;
-
 const SLAB_BYTES: u64 = 8 << 20;
 /// The cache reuses slabs from this share of its capacity on.
 const MIN_CAPACITY_DIVISOR: usize = 3;
@@ -51,13 +49,13 @@ fn iter_chunks(segment: SegmentId, bounds: &Range<u64>) -> impl Iterator<Item = 
 }
 
 impl Cache {
-    pub fn new(options: &MachineOptions) -> Self {
+    pub fn new(capacity_bytes: u64, growth_interval: Duration) -> Self {
         Self {
             slabs: FxHashMap::default(),
             current_key: 0,
             use_count: 0,
-            max_slab_count: (options.cache_bytes / SLAB_BYTES).max(2) as usize,
-            growth_interval: options.cache_growth_interval,
+            max_slab_count: (capacity_bytes / SLAB_BYTES).max(2) as usize,
+            growth_interval,
             grown_at: Duration::ZERO,
             chunks: FxHashMap::default(),
         }

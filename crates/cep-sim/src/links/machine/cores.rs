@@ -3,19 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::links::HostIndex;
-use crate::links::messages::{Connection, Response};
+use crate::links::messages::Job;
 
 /// The inverse of the share of each kind of job. Each task is a process, and the agent has few threads.
 const COST_FACTORS: [u32; 3] = [2, 2, 1];
-
-pub(in crate::links) enum Job {
-    /// Answers the first pull in the send queue of a host.
-    Send(HostIndex),
-    Receive(Connection, Box<Response>),
-    /// Writes a part of the backlog of the task with this index.
-    Write(usize),
-}
 
 impl Job {
     fn get_kind(&self) -> usize {

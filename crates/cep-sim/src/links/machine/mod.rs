@@ -17,13 +17,11 @@ use std::time::Duration;
 use cache::Cache;
 use cep_layout::SegmentId;
 use cores::Cores;
-pub(super) use cores::Job;
 use rustc_hash::FxHashMap;
-pub(super) use summary::MachineStatistics;
-pub use summary::{MachineSample, MachineSummary};
 use task::Task;
 
 use super::HostIndex;
+use super::messages::Job;
 
 /// Each rate is that of a machine whose cores do nothing else, in bytes per second.
 #[derive(Clone, Debug)]
@@ -60,7 +58,7 @@ impl Machine {
         Self {
             hosts,
             cores: Cores::default(),
-            cache: Cache::new(options),
+            cache: Cache::new(options.cache_bytes, options.cache_growth_interval),
             tasks: Vec::new(),
             segment_tasks: FxHashMap::default(),
             active_task_count: 0,

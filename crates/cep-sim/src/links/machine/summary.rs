@@ -2,44 +2,10 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
-
-use crate::links::Simulation;
+use crate::links::{MachineSample, MachineSummary, Simulation};
 
 /// The share of the hosts until whose completion the waits are counted.
 const COMPLETED_SHARE: f64 = 0.9;
-
-/// Cumulative counters at one time.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct MachineSample {
-    pub time_s: f64,
-    /// The CPU time that the leader has been charged.
-    pub leader_busy_s: f64,
-    pub report_count: u64,
-    pub snapshot_count: u64,
-    /// The payload that each holder has sent.
-    pub holder_sent_bytes: Vec<u64>,
-    pub host_sent_bytes: u64,
-    /// The mean time for which the cores of a host have been busy.
-    pub host_busy_s: f64,
-    pub incomplete_count: usize,
-}
-
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct MachineSummary {
-    pub samples: Vec<MachineSample>,
-    /// Until 90% of the hosts were complete: the share of the time in which a host had subscribed tasks and idle cores.
-    pub wait_share: f64,
-    /// For each task in ascending order, the time from its subscription to its first byte, and to its last.
-    pub first_byte_s: Vec<f64>,
-    pub task_duration_s: Vec<f64>,
-}
-
-#[derive(Default)]
-pub(in crate::links) struct MachineStatistics {
-    samples: Vec<MachineSample>,
-    wait_share: Option<f64>,
-}
 
 impl Simulation<'_> {
     pub(in crate::links) fn record_machine_sample(&mut self) {
