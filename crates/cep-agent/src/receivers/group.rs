@@ -220,7 +220,7 @@ impl GroupReceiver {
             cells: &task.cells,
         }));
         let mut receiver = Self {
-            window: TaskWindow::new(&downloads),
+            window: TaskWindow::new(layout, &downloads),
             attachment: Attachment::new(
                 upstream.client.clone(),
                 registration,

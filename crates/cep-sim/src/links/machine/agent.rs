@@ -69,7 +69,7 @@ impl<'a> Simulation<'a> {
                         cells: &task.cells,
                     }),
             );
-        group.window = TaskWindow::new(&tasks);
+        group.window = TaskWindow::new(&self.peers[peer].get_receiver().layout, &tasks);
         self.update_demand(host);
         self.handle_agent_tick(peer);
     }
