@@ -153,7 +153,8 @@ def main() -> None:
             )
         finally:
             machine.kill_service()
-    sleep_until(barrier.wait_for_machines())
+    # The first machine runs the barrier, so it ends last.
+    sleep_until(barrier.wait_for_machines() + (arguments.index == 0))
 
 
 if __name__ == "__main__":
