@@ -82,6 +82,14 @@ def sum_link_bytes(machine: Record, direction: int) -> float:
     return float(sum(sample[2][direction] for sample in machine["samples"]) * 1e6)
 
 
+def sum_cpu_times(host: Record) -> tuple[float, float]:
+    """Return the CPU seconds of the host and of its agent, until its last task has ended."""
+    end_s = get_end_time(host)
+    samples = [sample for sample in host["samples"] if sample[0] - 1 < end_s]
+    busy_ticks, agent_ticks = sum(sum(s[1][:2]) for s in samples), sum(s[4] for s in samples)
+    return busy_ticks / TICKS_PER_S, agent_ticks / TICKS_PER_S
+
+
 def describe_hosts(hosts: list[Record]) -> str:
     controls = [host["calibration"] for host in hosts]
     copies = [sum_link_bytes(h, 0) / h["distinct_bytes"] for h in hosts]
@@ -136,9 +144,8 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
             f"{max(holder_gb):.1f}; {median(holder_gb):.1f};"
             f" {max(holder_gb) / median(holder_gb):.2f}"
         ),
-        "CPU s of the median host; of its agent": (
-            f"{median(sum(sum(s[1][:2]) for s in h['samples']) for h in hosts) / TICKS_PER_S:.1f}; "
-            f"{median(sum(s[4] for s in h['samples']) for h in hosts) / TICKS_PER_S:.1f}"
+        "CPU s of the median host until its end; of its agent": "; ".join(
+            f"{median(values):.1f}" for values in zip(*map(sum_cpu_times, hosts), strict=True)
         ),
         "Hosts' cores up to the 90%": format_time_shares(hosts, bulk_end_s),
         "Holders' cores up to the 90%": format_time_shares(holders, bulk_end_s),
