@@ -6,7 +6,7 @@
 //! | `incoming.lock` | node | shared by publishers, and exclusive while `incoming` is cleaned |
 //! | `authority` | node | the certificate of the cluster's authority |
 //! | `identity` | node | the node ID and the last port |
-//! | `secret/value{,.mirror}` | node | the proof that a connection comes from this directory |
+//! | `identity.secret/value{,.mirror}` | node | the proof that a connection comes from this directory |
 //! | `incoming/ID.{parts,hashes}` | publisher | a publication that awaits adoption |
 //! | `incoming/ID.marker` | publisher | the state of a publication that is not confirmed |
 //! | `versions/VERSION/N.{parts,hashes}` | node | a publication of an open version |
@@ -40,6 +40,9 @@ use crate::filesystem::{Durability, DurabilityCache};
 use crate::io_error::IoContext;
 use crate::ownership::{find_foreign_file, is_empty_file, starts_with_record};
 
+/// The name is unusual, since a directory of an earlier release may have a user's file with any other.
+pub(super) const SECRET_DIRECTORY: &str = "identity.secret";
+
 /// The entries that a node writes to, except those of its [`DirectoryLock`] and its cache.
 const RESERVED_NAMES: [&str; 14] = [
     "authority",
@@ -54,7 +57,7 @@ const RESERVED_NAMES: [&str; 14] = [
     "pinning.data",
     "pinning.trees",
     "revocations",
-    "secret",
+    SECRET_DIRECTORY,
     "versions",
 ];
 
@@ -107,7 +110,13 @@ impl NodeDirectory {
 
     /// Returns whether `path` is the root, or a directory that the node has created in it.
     pub(super) fn is_own_directory(&self, path: &Path) -> bool {
-        let names = ["cache", "incoming", "orphaned", "secret", "versions"];
+        let names = [
+            "cache",
+            "incoming",
+            "orphaned",
+            SECRET_DIRECTORY,
+            "versions",
+        ];
         path == self.root
             || names
                 .iter()
@@ -209,7 +218,9 @@ impl NodeDirectory {
             let entries = entries.filter(|entry| {
                 entry.file_type().is_dir()
                     || entry.file_type().is_file()
-                        && (entry.depth() == 0 || name == "secret" || is_version_file(entry.path()))
+                        && (entry.depth() == 0
+                            || name == SECRET_DIRECTORY
+                            || is_version_file(entry.path()))
             });
             paths.extend(entries.map(DirEntry::into_path));
         }

@@ -1,8 +1,8 @@
-//! The node's secret. It has two files, since the schedulers refuse a node that has lost it.
+//! The node's secret. It has two files, since a node that has lost it also loses its ID.
 
 use cep_messages::node_secret::NodeSecret;
 
-use super::directory::NodeDirectory;
+use super::directory::{NodeDirectory, SECRET_DIRECTORY};
 use super::error::HolderError;
 use super::index_file::{read_optional_index, write_index};
 use crate::files::{create_directories, restrict_to_owner};
@@ -12,7 +12,7 @@ impl NodeDirectory {
     /// Returns the stored secret or a new one, and writes the files that lack it. Returns `None` if no
     /// file has or accepts it, as on a full disk, which must still be served.
     pub fn establish_secret(&self) -> Result<Option<NodeSecret>, HolderError> {
-        let directory = self.root().join("secret");
+        let directory = self.root().join(SECRET_DIRECTORY);
         let paths = ["value", "value.mirror"].map(|name| directory.join(name));
         let results = paths
             .each_ref()
@@ -54,7 +54,10 @@ mod tests {
     #[test]
     fn secret_is_private_and_survives_the_loss_of_each_file_in_turn() {
         let root = tempfile::tempdir().unwrap();
-        let (directory, path) = (NodeDirectory::new(root.path()), root.path().join("secret"));
+        let (directory, path) = (
+            NodeDirectory::new(root.path()),
+            root.path().join(SECRET_DIRECTORY),
+        );
         let expected = directory.establish_secret().unwrap().unwrap();
         assert_eq!(path.metadata().unwrap().mode() & 0o077, 0);
         for name in ["value", "value.mirror", "value"] {
