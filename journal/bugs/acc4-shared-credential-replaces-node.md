@@ -17,7 +17,7 @@ stages, heartbeats and absence lists then need it. Heartbeats had not even been 
 
 The first version did not sync existing files of the secret at the start, so a power loss after a restore with `cp -a` locked the node out. `drain_counts_unsynced_index.py` showed that.
 
-**Cost.** A directory that has its `identity` and neither file of the secret, such as a backup from before the upgrade, is refused until `cep forget-node`.
+**Cost.** A directory that has its `identity` and neither file of the secret, such as a backup from before the upgrade, [takes a new ID](earlier-backup-of-node-refused.md).
 
 **Limits.** The first registration is trusted: after the upgrade, `cep forget-node` or a restore that predates it. A copy of the whole directory is the same node.
 

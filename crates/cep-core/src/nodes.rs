@@ -52,9 +52,8 @@ impl NodeSecrets {
         {
             return Ok(());
         }
-        Err(CallError::Denied(format!(
-            "node {node} was registered from a data directory with other files in `secret`; if this \
-             directory replaces that one, stop the other node and run `cep forget-node {node}`"
+        Err(CallError::SecretMismatch(format!(
+            "node {node} was registered from a data directory with another secret"
         )))
     }
 

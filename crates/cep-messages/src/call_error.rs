@@ -26,6 +26,9 @@ pub enum CallError {
     /// A special case of `NotFound`: the name was sealed and then removed.
     #[error("{0}")]
     VersionRemoved(String),
+    /// A special case of `Denied`: another data directory has registered the caller's node ID.
+    #[error("permission denied: {0}")]
+    SecretMismatch(String),
 }
 
 impl CallError {

@@ -69,7 +69,8 @@ pub struct CacheOptions {
 }
 
 /// Runs a holder until the future is dropped, the schedulers reject it, or another process takes its
-/// data directory over.
+/// data directory over. After an error with [`Error::is_secret_mismatch`], the directory has a new node
+/// ID, and the process must restart.
 pub async fn run(config: &Config, options: NodeOptions) -> Result<(), Error> {
     config
         .require_role(Role::Node, "running a node")
@@ -172,13 +173,25 @@ async fn serve_store(
             holder.server.record_detachment();
         }
     };
-    tokio::select! {
+    let error = tokio::select! {
         never = tasks.run() => match never {},
         never = tasks.scrub_forever(options.scrub) => match never {},
         never = monitor_missing_files(missing_files) => match never {},
         never = cache.monitor_disk() => match never {},
-        error = run_sessions => Err(error),
+        error = run_sessions => error,
+    };
+    if error.is_secret_mismatch {
+        let new_node = NodeId(rand::random());
+        directory.write_identity(NodeIdentity {
+            node: new_node,
+            port,
+        })?;
+        tracing::warn!(
+            "{error}, so this directory takes the ID {new_node}; if it replaces the other one, run \
+             `cep forget-node {node}`"
+        );
     }
+    Err(error)
 }
 
 async fn open_store(

@@ -35,6 +35,8 @@ pub struct Error {
     pub absent_path: Option<Box<(VersionName, String)>>,
     /// Whether the cause of [`ErrorKind::NotFound`] is the removal of the version.
     pub is_version_removed: bool,
+    /// Whether another data directory has registered the ID of the calling node.
+    pub is_secret_mismatch: bool,
     /// Typed details of a crate above this one. `message` already describes them.
     pub details: Option<Arc<dyn StandardError + Send + Sync>>,
 }
@@ -47,6 +49,7 @@ impl Error {
             message,
             absent_path: None,
             is_version_removed: false,
+            is_secret_mismatch: false,
             details: None,
         }
     }

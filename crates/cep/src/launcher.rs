@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 
 /// The way to start another instance of the running command.
@@ -30,6 +31,11 @@ impl Launcher {
                 cep_peer::set_agent_command(program, arguments)
             }
         }
+    }
+
+    /// Replaces this process by `cep` with `arguments`, and keeps its ID. Returns only on a failure.
+    pub(crate) fn replace_process(&self, arguments: &[OsString]) -> io::Error {
+        (self.build_command()).map_or_else(|error| error, |mut it| it.args(arguments).exec())
     }
 
     /// Returns a command that runs `cep` with the arguments that the caller appends.

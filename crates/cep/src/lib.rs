@@ -39,9 +39,18 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>, launcher: &Launcher) -
     match Cli::try_parse_from(&arguments) {
         Ok(cli) => {
             let is_server = cli.is_server();
-            let status = cli
-                .run(launcher)
-                .unwrap_or_else(|error| exit::report_error(&error));
+            let status =
+                cli.run(launcher)
+                    .unwrap_or_else(|error| match error.downcast_ref::<Error>() {
+                        Some(cause) if is_server && cause.is_secret_mismatch => {
+                            standard_streams::flush_queue_blocking();
+                            let cause = launcher.replace_process(&arguments[1..]);
+                            exit::report_error(
+                                &Error::failed("restart with the new ID", cause).into(),
+                            )
+                        }
+                        _ => exit::report_error(&error),
+                    });
             if is_server {
                 standard_streams::flush_queue_blocking();
             }

@@ -392,13 +392,17 @@ impl From<CallError> for Error {
     fn from(error: CallError) -> Self {
         let kind = match error {
             CallError::Invalid(_) => ErrorKind::Invalid,
-            CallError::Denied(_) | CallError::Failed(_) => ErrorKind::Other,
+            CallError::Denied(_) | CallError::SecretMismatch(_) | CallError::Failed(_) => {
+                ErrorKind::Other
+            }
             CallError::NotFound(_) | CallError::VersionRemoved(_) => ErrorKind::NotFound,
             CallError::IncarnationEnded(_) => ErrorKind::Retry,
             CallError::Retry(_) => ErrorKind::Retry,
         };
         let is_version_removed = matches!(error, CallError::VersionRemoved(_));
+        let is_secret_mismatch = matches!(error, CallError::SecretMismatch(_));
         let mut error = Self::new(kind, error);
+        error.is_secret_mismatch = is_secret_mismatch;
         error.is_version_removed = is_version_removed;
         error
     }
