@@ -26,8 +26,6 @@ pub const MAX_RESOLVED_PATH_COUNT: usize = 4096;
 
 /// The limit of the runs in one command that records inherited files or republished segments.
 pub const MAX_RECORDED_RUN_COUNT: usize = 65_536;
-/// Separates the description of a source from the hash of the paths that its publication removes.
-pub const REMOVALS_SEPARATOR: &str = " with removals ";
 
 /// A call on the catalog. Each variant names its reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]

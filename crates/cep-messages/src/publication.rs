@@ -44,6 +44,9 @@ pub enum PublicationState {
     /// The node has started after the publisher had ended without an outcome. That publisher was
     /// killed, unless the data directory is an old copy.
     Undecided,
+    /// Like [`Self::Replaced`], by a later publication of the same source. The files that it has omitted
+    /// as unchanged are replaced too.
+    Superseded,
 }
 
 impl PublicationState {

@@ -10,8 +10,7 @@ use std::time::Duration;
 
 use cep_layout::{NodeId, RangeSet, Selection, SelectionItem, VersionName, trim_path};
 use cep_messages::catalog::{
-    CatalogCall, CatalogReply, MAX_RECORDED_RUN_COUNT, Parent, PublishRequest, REMOVALS_SEPARATOR,
-    RecordPage,
+    CatalogCall, CatalogReply, MAX_RECORDED_RUN_COUNT, Parent, PublishRequest, RecordPage,
 };
 use cep_messages::publication::PublicationId;
 use cep_session::{EpochFile, Error, ErrorKind, SchedulerClient, catalog, wait_unless_stalled};
@@ -178,7 +177,7 @@ fn describe_removals(parent: &Parent) -> String {
         return String::new();
     }
     let digest = blake3::hash(&cep_messages::encode(&paths)).to_hex();
-    format!("{REMOVALS_SEPARATOR}{}", &digest[..16])
+    format!(" with removals {}", &digest[..16])
 }
 
 fn check_removed_paths(paths: &[String], remedy: &str) -> Result<(), Error> {

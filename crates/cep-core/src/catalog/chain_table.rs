@@ -55,6 +55,15 @@ pub struct OpenChild {
     pub(super) removed_files: BTreeMap<Option<PublicationId>, RangeSet>,
 }
 
+impl OpenChild {
+    /// Returns the parent's files that the `included` publications and the commands without a path remove.
+    pub(super) fn collect_removals(&self, included: impl Fn(PublicationId) -> bool) -> RangeSet {
+        let removals = self.removed_files.iter();
+        let removals = removals.filter(|(publication, _)| publication.is_none_or(&included));
+        removals.flat_map(|(_, files)| files).collect()
+    }
+}
+
 /// The state of a chain at one time.
 #[derive(Clone)]
 pub struct SharedChain {
@@ -96,10 +105,7 @@ impl SharedChain {
         inherited_files: &RangeSet,
         layer: &Arc<Manifest>,
     ) -> Result<ChildSeal, LayoutError> {
-        let removals = child.removed_files.iter();
-        let removals = removals.filter(|(publication, _)| publication.is_none_or(&included));
-        let removed_files: RangeSet = removals.flat_map(|(_, files)| files).collect();
-        let removed_files = removed_files.subtract(inherited_files);
+        let removed_files = child.collect_removals(included).subtract(inherited_files);
         let mut tables = Chain::clone(&self.tables);
         let index = tables.add_layer(child.parent, &removed_files, layer.clone())?;
         let version = tables.get_version(index);

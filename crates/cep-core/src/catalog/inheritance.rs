@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cep_layout::{FileId, FileTable, NodeId, RangeSet, VersionId, VersionName};
-use cep_messages::catalog::{MAX_RECORDED_RUN_COUNT, REMOVALS_SEPARATOR};
-use cep_messages::publication::PublicationId;
+use cep_layout::{FileId, FileTable, Manifest, NodeId, RangeSet, VersionId, VersionName};
+use cep_messages::catalog::MAX_RECORDED_RUN_COUNT;
+use cep_messages::publication::{PublicationId, PublicationState};
 
 use super::{Catalog, NodeRuns, OpenChild, OpenVersion, SealError, SealedContent, SharedChain};
 
@@ -30,7 +30,7 @@ impl Catalog {
         &self,
         version: VersionId,
         open: &OpenVersion,
-        included: &BTreeSet<PublicationId>,
+        included: &BTreeMap<PublicationId, PublicationState>,
     ) -> InheritedFiles {
         let Some(recorded) = self.inheritance.inherited_files.get(&version) else {
             return InheritedFiles(Vec::new());
@@ -74,25 +74,20 @@ impl Catalog {
 fn list_omissions(
     node: NodeId,
     runs: &NodeRuns,
-    included: &BTreeSet<PublicationId>,
+    included: &BTreeMap<PublicationId, PublicationState>,
     recorded: &BTreeMap<PublicationId, Arc<RangeSet>>,
 ) -> Vec<Omission> {
-    // A publication supersedes the earlier ones of its source, also if it removes other paths.
-    let mut last_runs = BTreeMap::new();
-    for (description, runs) in &runs.0 {
-        let source = (description.rsplit_once(REMOVALS_SEPARATOR))
-            .filter(|(_, hash)| hash.bytes().all(|byte| byte.is_ascii_hexdigit()))
-            .map_or(description.as_str(), |(source, _)| source);
-        for run in runs.iter().filter(|run| included.contains(&run.id)) {
-            let last = last_runs.entry(source).or_insert(run);
-            if last.log_index < run.log_index {
-                *last = run;
-            }
-        }
-    }
-    let part_indexes = last_runs.values().filter_map(|run| Some(run.part?.index()));
+    let part_indexes = runs
+        .iter_runs()
+        .filter(|run| included.contains_key(&run.id));
+    let part_indexes = part_indexes.filter_map(|run| Some(run.part?.index()));
     let has_one_publisher = BTreeSet::from_iter(part_indexes).len() <= 1;
-    let last_index = last_runs.values().map(|run| run.log_index).max();
+    let is_current = |id| (included.get(id)).is_some_and(|&it| it != PublicationState::Superseded);
+    let last_runs =
+        Vec::from_iter(runs.0.iter().filter_map(|(source, runs)| {
+            Some((source, runs.iter().find(|run| is_current(&run.id))?))
+        }));
+    let last_index = last_runs.iter().map(|(_, run)| run.log_index).max();
     let omissions = last_runs.into_iter().filter_map(|(source, run)| {
         Some(Omission {
             node,
@@ -108,6 +103,38 @@ impl InheritedFiles {
     /// Returns the parent's IDs of all files.
     pub fn collect_files(&self) -> RangeSet {
         self.0.iter().flat_map(|it| it.files.iter()).collect()
+    }
+
+    /// Returns, by node and layer, the segments of the files that stay in `child` in spite of a removal. The
+    /// removal suggests that they were deleted after their publication.
+    pub fn list_spared_segments(
+        &self,
+        (chain, child): (&SharedChain, &OpenChild),
+        included: impl Fn(PublicationId) -> bool,
+        layer: &Manifest,
+    ) -> BTreeMap<(NodeId, VersionId), RangeSet> {
+        let parent = chain.tables.get_version(child.parent);
+        let (removed_files, mut runs) = (
+            child.collect_removals(included),
+            BTreeMap::<_, Vec<_>>::new(),
+        );
+        for omission in &self.0 {
+            for file in omission.files.intersect(&removed_files).iter().flatten() {
+                if layer
+                    .find_file(parent.get_file_name(file as FileId))
+                    .is_none()
+                {
+                    let (index, ids) = parent.locate_segments(file as FileId);
+                    let key = (omission.node, chain.get_layer_id(index));
+                    runs.entry(key)
+                        .or_default()
+                        .push(ids.start.into()..ids.end.into());
+                }
+            }
+        }
+        (runs.into_iter())
+            .map(|(key, runs)| (key, runs.into_iter().collect()))
+            .collect()
     }
 
     /// Fails if `layer` replaces one of the files with other content. Returns the segments of `layer` that

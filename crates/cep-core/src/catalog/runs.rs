@@ -41,7 +41,7 @@ pub struct NodeRuns(pub(super) BTreeMap<String, Vec<PublicationRun>>);
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct RunSummary<'a> {
     /// The last confirmed publication of each source.
-    pub publications: Vec<PublicationId>,
+    pub publications: Vec<(PublicationId, PublicationState)>,
     /// The numbers of the confirmed publications.
     pub parts: Vec<PartNumber>,
     /// The sources whose last successful publication the node may lack or cannot confirm, as with an
@@ -71,9 +71,10 @@ impl NodeRuns {
         &self,
         states: &BTreeMap<PublicationId, PublicationState>,
     ) -> Vec<&str> {
-        use PublicationState::{Confirmed, Replaced};
-        let is_stored =
-            |run: &PublicationRun| matches!(states.get(&run.id), Some(Confirmed | Replaced));
+        use PublicationState::{Confirmed, Replaced, Superseded};
+        let is_stored = |run: &PublicationRun| {
+            matches!(states.get(&run.id), Some(Confirmed | Replaced | Superseded))
+        };
         // A later publication with the layout of a lost one replaces the same parts.
         let mut last_indexes = BTreeMap::new();
         for run in self.iter_adopted().filter(|run| is_stored(run)) {
@@ -118,8 +119,12 @@ impl NodeRuns {
         for (source, runs) in &self.0 {
             for run in runs.iter().rev() {
                 match states.get(&run.id) {
-                    Some(PublicationState::Confirmed | PublicationState::Replaced) => {
-                        summary.publications.push(run.id);
+                    Some(
+                        &state @ (PublicationState::Confirmed
+                        | PublicationState::Replaced
+                        | PublicationState::Superseded),
+                    ) => {
+                        summary.publications.push((run.id, state));
                         summary.parts.extend(run.part);
                         break;
                     }

@@ -1,9 +1,10 @@
 //! One version of a chain as its readers see it: its own file IDs, with the chain's segments and cells.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use super::FileMap;
 use super::layer::{CellNumbering, Layer};
+use super::{FileMap, LayerIndex};
 use crate::error::check_limit;
 use crate::manifest::{DigestBuilder, RECORD_OVERHEAD_BYTES, estimate_record_bytes};
 use crate::{
@@ -50,6 +51,13 @@ impl ChainView<'_> {
             check_limit("byte count of a version", byte_count, MAX_FILE_BYTES)?;
         }
         Ok((digest.finish(), byte_count))
+    }
+
+    /// Returns the layer that has `file`, and the IDs of its segments in that layer.
+    pub fn locate_segments(&self, file: FileId) -> (LayerIndex, Range<SegmentId>) {
+        let (layer, local_file) = self.locate_file(file);
+        let index = self.find_layer_index(layer.first_file + local_file);
+        (index, layer.manifest.get_file_segments(local_file))
     }
 
     /// Returns whether `file` has the cuts and the roots of `other_file` in `other`.
@@ -215,6 +223,10 @@ impl ChainView<'_> {
     }
 
     fn find_layer(&self, chain_file: FileId) -> &Layer {
-        &self.layers[(self.layers).partition_point(|layer| layer.first_file <= chain_file) - 1]
+        &self.layers[self.find_layer_index(chain_file)]
+    }
+
+    fn find_layer_index(&self, chain_file: FileId) -> LayerIndex {
+        (self.layers).partition_point(|layer| layer.first_file <= chain_file) - 1
     }
 }

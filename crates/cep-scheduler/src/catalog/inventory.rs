@@ -1,27 +1,32 @@
 //! The first step of a seal: which publications it includes, and their parts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cep_core::catalog::{Inventory, NodeRuns, OpenVersion, SealError};
-use cep_layout::{NodeId, RangeSet, VersionId};
+use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionName};
 use cep_messages::catalog::SealOptions;
 use cep_messages::publication::{PartIndex, PublicationId, PublicationState, Task, TaskOutput};
+use cep_messages::replication::{CopyAction, CopyTask, get_key_segments};
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::seal::describe_failure;
 use super::{CatalogService, TaskError};
 
-type PublicationStates = BTreeMap<PublicationId, PublicationState>;
+/// The limit of the running tasks of [`CatalogService::check_spared_segments`].
+const CONCURRENT_CHECK_COUNT: usize = 64;
+
+pub(super) type PublicationStates = BTreeMap<PublicationId, PublicationState>;
 
 impl CatalogService {
-    /// Returns the parts and the IDs of the confirmed publications, unless the version may lack some.
+    /// Returns the parts and the states of the confirmed publications, unless the version may lack some.
     pub(super) async fn collect_inventories(
         &self,
         version: VersionId,
         open: &OpenVersion,
         options: SealOptions,
-    ) -> Result<(Vec<Inventory>, BTreeSet<PublicationId>), CallError> {
+    ) -> Result<(Vec<Inventory>, PublicationStates), CallError> {
         let convert_error = |error: SealError| describe_failure(&open.name, error);
         let has_totals =
             options.expected_file_count.is_some() || options.expected_byte_count.is_some();
@@ -86,8 +91,8 @@ impl CatalogService {
         options: SealOptions,
         checks_totals: bool,
         has_parent: bool,
-    ) -> Result<BTreeSet<PublicationId>, SealError> {
-        let mut publications = BTreeSet::new();
+    ) -> Result<PublicationStates, SealError> {
+        let mut publications = PublicationStates::new();
         let (mut parts, mut error) = (Vec::new(), SealError::default());
         for (node, states) in reports {
             let (summary, label) = (
@@ -136,6 +141,38 @@ impl CatalogService {
         }
         error.into_result()?;
         open.check_numbered_parts(&parts).map(|()| publications)
+    }
+
+    /// Fails unless each node still has the `spared` segments of each layer, which it has omitted from
+    /// `name` as unchanged, and which a removal names.
+    pub(super) async fn check_spared_segments(
+        &self,
+        name: &VersionName,
+        spared: BTreeMap<(NodeId, VersionId), RangeSet>,
+    ) -> Result<(), CallError> {
+        let checks = spared.into_iter().map(async |((node, layer), segments)| {
+            let task = CopyTask { run: rand::random(), segments, action: CopyAction::Check };
+            let report = match self.run_copy_task(layer, node, task, CallError::Failed).await {
+                Err(CallError::Failed(cause)) => return Err(describe_failure(name, cause)),
+                result => result?,
+            };
+            if report.missing_keys.is_empty() {
+                return Ok(());
+            }
+            let sealed = self.get_sealed(layer).await?;
+            let segment = get_key_segments(&report.missing_keys).ranges()[0].start;
+            let file = sealed.manifest.get_segment_file(segment as SegmentId);
+            Err(describe_failure(name, format_args!(
+                "{} has skipped file {:?} as unchanged, which overrides its removal, and no longer has it; \
+                 publish its directory again",
+                self.get_node_label(node),
+                sealed.manifest.get_file_name(file),
+            )))
+        });
+        stream::iter(Vec::from_iter(checks))
+            .buffer_unordered(CONCURRENT_CHECK_COUNT)
+            .try_collect()
+            .await
     }
 
     async fn retain_publications(

@@ -4,7 +4,6 @@
 //! the manifest to the log and commits its digest. Nothing is visible before that commit, so after a
 //! leader change the caller simply repeats the call.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -17,12 +16,13 @@ use cep_layout::{
     VersionName,
 };
 use cep_messages::catalog::{CatalogCommand, CatalogReply, ChildSeal, SealId, SealOptions};
-use cep_messages::publication::{PartIndex, PublicationId, Task, TaskOutput};
+use cep_messages::publication::{PartIndex, Task, TaskOutput};
 use cep_messages::session::CallError;
 use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
+use super::inventory::PublicationStates;
 use super::{CatalogService, TaskError};
 
 /// A task for roots ends with the extent that exceeds this size.
@@ -140,11 +140,19 @@ impl CatalogService {
                     let get_label = |node| service.get_node_label(node);
                     let segments =
                         inherited.compare_layer((&parent.0, &parent.1), &layer, get_label)?;
+                    let is_included = |id| publications.contains_key(&id);
+                    let spared = inherited.list_spared_segments(
+                        (&parent.0, &parent.1),
+                        is_included,
+                        &layer.manifest,
+                    );
                     prepare_child(parent, &publications, &inherited, &layer.manifest, options)
-                        .map(|seal| (seal, segments))
+                        .map(|seal| (seal, segments, spared))
                 };
                 let result = run_blocking(prepare).await;
-                let (seal, segments) = result.map_err(|error| describe_failure(name, error))?;
+                let (seal, segments, spared) =
+                    result.map_err(|error| describe_failure(name, error))?;
+                self.check_spared_segments(name, spared).await?;
                 if !segments.is_empty() && !options.is_dry_run {
                     let command = CatalogCommand::RecordRepublishedSegments { version, segments };
                     self.propose_step(command).await?;
@@ -272,12 +280,12 @@ impl CatalogService {
 /// Combines the files of `layer` with those that `child` inherits, and checks the result.
 fn prepare_child(
     (chain, child): (SharedChain, Arc<OpenChild>),
-    publications: &BTreeSet<PublicationId>,
+    publications: &PublicationStates,
     inherited: &InheritedFiles,
     layer: &Arc<Manifest>,
     options: SealOptions,
 ) -> Result<ChildSeal, SealError> {
-    let is_included = |id| publications.contains(&id);
+    let is_included = |id| publications.contains_key(&id);
     let seal = (chain.prepare_child(&child, is_included, &inherited.collect_files(), layer))
         .map_err(SealError::from_problem)?;
     if layer.file_count() == 0 && seal.removed_files.is_empty() {

@@ -89,6 +89,8 @@ struct Candidate {
 pub(super) struct PartTable {
     /// The ID and the index file of each publication, also of those that have been replaced.
     pub publications: Vec<(PublicationId, PathBuf)>,
+    /// The publications that are the last of their sources.
+    pub last_publications: HashSet<PublicationId>,
     /// The numbers of the publications without a readable index.
     pub unreadable_numbers: BTreeSet<u64>,
     /// The parts that no later publication has replaced.
@@ -114,6 +116,7 @@ impl PartTable {
             let lines = publication.description.lines();
             let is_replaced = lines.clone().any(|line| descriptions.contains(line));
             descriptions.extend(lines.map(str::to_owned));
+            (table.last_publications).extend((!is_replaced).then_some(publication.id));
             let part_index = parse_part_number(&publication.description).map(PartNumber::index);
             part_indexes.extend(part_index);
             let publisher = part_index.map_or(Publisher::Unknown(number), Publisher::Numbered);

@@ -168,7 +168,10 @@ impl HolderWriter {
         let current = BTreeSet::from_iter(current.map(|(id, _)| id));
         for (id, state) in states {
             if *state == PublicationState::Confirmed && !current.contains(id) {
-                *state = PublicationState::Replaced;
+                *state = match table.last_publications.contains(id) {
+                    true => PublicationState::Replaced,
+                    false => PublicationState::Superseded,
+                };
             }
         }
         Ok(())
