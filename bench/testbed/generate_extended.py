@@ -125,7 +125,7 @@ def build_workload(kind: str, scale_name: str, seed: int) -> Workload:
         return patches.build_workload(scale_name, seed)
     if kind == "unnamed-patches":
         base = patches.build_workload(scale_name, seed)
-        workers = [replace(worker, job=None) for worker in base.workers]
+        workers = [replace(worker, job="") for worker in base.workers]
         return replace(base, name=f"{kind}-{scale_name}", workers=workers)
     if kind == "spread-hotspot":
         base, rng = generate.build_workload("hotspot", scale_name, seed), random.Random(seed)
