@@ -14,6 +14,8 @@ use crate::time_scale::TimeScale;
 pub const LATE_ROUNDS: f64 = 0.5;
 /// The delay from which an assignment that is late because of its receiver loads no source.
 const STALLED_ROUNDS: f64 = 2.0;
+/// The delay from which it loads only a source that reports a saturated link. Its path may be broken.
+const STUCK_ROUNDS: f64 = 6.0;
 
 /// The incomplete cells of an assignment in one region.
 #[derive(Clone, Copy, Debug)]
@@ -288,6 +290,7 @@ impl Assignments {
                 let time_scale = get_time_scale(key);
                 let silent_since = now - time_scale.get_silence_s();
                 let stalled_since = now - STALLED_ROUNDS * time_scale.round_s;
+                let is_stuck = assignment.due_at < now - STUCK_ROUNDS * time_scale.round_s;
                 let reported_at = network.get_download_meter(key).updated_at;
                 let is_silent = reported_at.max(assignment.due_at) < silent_since;
                 let is_late_in_network = network.is_measured
@@ -300,7 +303,9 @@ impl Assignments {
                     }
                     let meter = network.find_upload_meter(load.path.uplink);
                     let has_capacity = meter.is_some_and(|meter| {
-                        meter.report_expected_since > stalled_since && !meter.is_limited()
+                        meter.report_expected_since > stalled_since
+                            && !meter.is_saturated()
+                            && (is_stuck || !meter.is_limited())
                     });
                     if is_silent {
                         let path = std::mem::take(&mut load.path);

@@ -232,6 +232,16 @@ fn propose_receiver(
     Some(best.1)
 }
 
+/// Returns the factor by which a busy leader looks for second sources of `key` later and less often.
+/// It is 1 for a receiver that only waits for its late assignments.
+pub fn get_sharing_divisor(state: &State, key: PeerKey) -> f64 {
+    let time_scale = state.get_time_scale(key);
+    match !time_scale.is_stretched() && state.network.is_downlink_idle(state.now, time_scale, key) {
+        true => 1.0,
+        false => state.time_scale.get_scan_divisor(),
+    }
+}
+
 /// Returns a second route for the assignment at `position` of `key`, if its sources delay it. The
 /// receiver pulls each block from whichever source is free, so no byte is sent twice.
 pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Option<Option<Draft>> {
@@ -240,12 +250,7 @@ pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Opt
     let source = Some(assignment.get_source())
         .filter(|&source| state.now >= assignment.share_at && state.peers.contains(source))?;
     let delay_rounds = SHARING_DELAY_ROUNDS[usize::from(state.get_time_scale(key).is_stretched())]
-        .max(
-            state
-                .time_scale
-                .get_scan_divisor()
-                .min(SHARING_DELAY_ROUNDS[1]),
-        );
+        .max(get_sharing_divisor(state, key).min(SHARING_DELAY_ROUNDS[1]));
     let is_late = state.now > assignment.due_at + round_s * delay_rounds;
     let budget_rounds = if is_late
         && !state

@@ -157,7 +157,7 @@ impl Solve {
         let Some(region) = inputs.index.find_region(inputs.version, id) else {
             return 1;
         };
-        self.demand.add_region(inputs, id, region);
+        (self.demand).add_region(inputs.index, (inputs.layout, inputs.storage), (id, region));
         let uncopied =
             region.waiters.counts.select_positive() & !region.relays.dense_counts.select_positive();
         let sparse = uncopied & !region.waiters.dense_counts.select_positive();

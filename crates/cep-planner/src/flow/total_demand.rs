@@ -3,9 +3,9 @@
 use cep_layout::ClassId;
 use rustc_hash::FxHashMap;
 
-use super::Inputs;
 use crate::cells::RegionId;
-use crate::index::Region;
+use crate::index::{DemandIndex, Region};
+use crate::layout::Layout;
 use crate::peers::PeerKey;
 use crate::storage::Storage;
 
@@ -23,14 +23,19 @@ impl TotalDemand {
     }
 
     /// Adds the needed bytes of the region `id`. The sparse cells get the density of its first waiter.
-    pub fn add_region(&mut self, inputs: &Inputs<'_>, id: RegionId, region: &Region) {
+    pub fn add_region(
+        &mut self,
+        index: &DemandIndex,
+        (layout, storage): (&Layout, &Storage),
+        (id, region): (RegionId, &Region),
+    ) {
         let waiters = &region.waiters;
         let Some(first) = waiters.workers.first() else {
             return;
         };
-        let density = f64::from(inputs.index[first.key].shape.density);
+        let density = f64::from(index[first.key].shape.density);
         let cells = waiters.counts.select_positive();
-        for part in inputs.storage.iter_classes(inputs.layout, id, cells) {
+        for part in storage.iter_classes(layout, id, cells) {
             let [count, dense_count] =
                 [&waiters.counts, &waiters.dense_counts].map(|it| it.sum_counts(part.cells) as f64);
             self.class_bytes[part.class as usize] +=

@@ -20,6 +20,10 @@ const PEAK_DECAY: f64 = 0.95;
 /// The late share of its backlog, and the number of late receivers, from which an uplink limits them.
 const LIMITING_LATE_SHARE: f64 = 0.3;
 const LIMITING_RECEIVER_COUNT: u32 = 3;
+/// The share of its peak throughput below which late assignments have other causes, and the time in
+/// which that peak halves. A lower estimate would otherwise lower the throughput, and so confirm itself.
+const LIMITING_PEAK_SHARE: f64 = 0.7;
+const PEAK_HALF_LIFE_S: f64 = 30.0;
 
 /// The share of the ratio between an estimate and the peak that a round of late assignments removes.
 const LATE_WEIGHT: f64 = 0.7;
@@ -48,6 +52,7 @@ pub struct UploadMeter {
     /// The same sum of the time in which it was busy or `delays_receivers`.
     recent_limited_s: f64,
     late_load: LateLoad,
+    peak_bytes_per_s: f64,
     delays_receivers: bool,
     /// The estimated capacity if `is_measured`, and otherwise a lower bound of it.
     bytes_per_s: f64,
@@ -99,11 +104,15 @@ impl UploadMeter {
         late.last_receiver = receiver;
     }
 
-    /// Compares the late bytes since the last call with `backlog_bytes`.
-    pub fn update_lateness(&mut self, backlog_bytes: u64) {
+    /// Compares the late bytes since the last call with `backlog_bytes`, of which `common_late_share` would
+    /// be late at any source.
+    pub fn update_lateness(&mut self, backlog_bytes: u64, common_late_share: f64) {
         let late = std::mem::take(&mut self.late_load);
         self.delays_receivers = late.receiver_count >= LIMITING_RECEIVER_COUNT
-            && late.byte_count as f64 >= LIMITING_LATE_SHARE * backlog_bytes as f64;
+            && self.recent_bytes
+                >= LIMITING_PEAK_SHARE * self.peak_bytes_per_s * self.recent_elapsed_s
+            && late.byte_count as f64
+                >= (LIMITING_LATE_SHARE + common_late_share) * backlog_bytes as f64;
     }
 
     /// Ends a time without a backlog, which says nothing about the link.
@@ -135,13 +144,17 @@ impl UploadMeter {
         if self.recent_elapsed_s < window_s / 4.0 {
             return;
         }
+        let old_peak = self.peak_bytes_per_s * (-elapsed_s / PEAK_HALF_LIFE_S).exp2();
+        self.peak_bytes_per_s = old_peak.max(self.recent_bytes / self.recent_elapsed_s);
         let busy_share = self.recent_limited_s / self.recent_elapsed_s;
         let utilization = busy_share
             .max(MEASURED_BUSY_SHARE / 4.0)
             .powf(UTILIZATION_EXPONENT);
         let rate = self.recent_bytes / self.recent_elapsed_s / utilization;
         if busy_share > MEASURED_BUSY_SHARE && rate > 0.0 {
-            (self.bytes_per_s, self.is_measured) = (rate, true);
+            let is_inferred = self.recent_busy_s <= MEASURED_BUSY_SHARE * self.recent_elapsed_s;
+            let min_rate = LIMITING_PEAK_SHARE * self.peak_bytes_per_s * f64::from(is_inferred);
+            (self.bytes_per_s, self.is_measured) = (rate.max(min_rate), true);
         } else {
             self.bytes_per_s = self.bytes_per_s.max(rate);
         }
@@ -256,11 +269,11 @@ mod tests {
     fn late_bytes_of_several_receivers_measure_an_uplink_without_busy_time() {
         let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
         let receivers = [(); 3].map(|()| keys.insert(()));
-        let estimate_rate = |receivers: &[PeerKey], backlog_bytes| {
+        let estimate_rate = |receivers: &[PeerKey], backlog_bytes, common_late_share| {
             let mut meter = UploadMeter::default();
             for second in 0..5 {
                 (receivers.iter()).for_each(|&key| meter.record_late_bytes(key, 100));
-                meter.update_lateness(backlog_bytes);
+                meter.update_lateness(backlog_bytes, common_late_share);
                 let load = UploadLoad {
                     sent_bytes: 100 * second,
                     busy_ms: 0,
@@ -269,9 +282,26 @@ mod tests {
             }
             (meter.get_rate(1000.0).round(), meter.is_limited())
         };
-        assert_eq!(estimate_rate(&receivers, 500), (100.0, true));
-        assert_eq!(estimate_rate(&receivers, 5000), (1000.0, false));
-        assert_eq!(estimate_rate(&[receivers[0]; 3], 500), (1000.0, false));
+        assert_eq!(estimate_rate(&receivers, 500, 0.0), (100.0, true));
+        assert_eq!(estimate_rate(&receivers, 500, 0.5), (1000.0, false));
+        assert_eq!(estimate_rate(&receivers, 5000, 0.0), (1000.0, false));
+        assert_eq!(estimate_rate(&[receivers[0]; 3], 500, 0.0), (1000.0, false));
+    }
+
+    #[test]
+    fn late_bytes_do_not_lower_an_uplink_far_below_its_peak() {
+        let (mut meter, mut load) = (UploadMeter::default(), UploadLoad::default());
+        let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
+        for second in 0..20 {
+            (0..3).for_each(|_| meter.record_late_bytes(keys.insert(()), 100));
+            meter.update_lateness(300, 0.0);
+            load.sent_bytes += if second < 5 { 1000 } else { 100 };
+            meter.record_load(f64::from(second), load, 3.0);
+        }
+        assert!(
+            !meter.is_limited() && meter.get_rate(0.0) > 450.0,
+            "{meter:?}"
+        );
     }
 
     #[test]

@@ -24,6 +24,10 @@ const ASSUMED_DOWNLOAD_S: f64 = 10.0;
 const ASSUMED_BYTES_PER_S: [f64; 2] = [250_000.0, 2e9];
 /// The quantile of the observed rates that is the prior of a link.
 const PRIOR_QUANTILE: f64 = 0.85;
+/// The share of the holders' backlogs that counts as punctual relayed bytes, so that a few late ones prove nothing.
+const HOLDER_BACKLOG_WEIGHT: f64 = 0.05;
+/// The share of its rate below which a downlink is idle.
+const IDLE_DOWNLINK_SHARE: f64 = 0.25;
 /// The number of consecutive failures, at any receivers, that make a source suspect.
 const SUSPECT_FAILURE_COUNT: u32 = 3;
 
@@ -65,6 +69,8 @@ pub struct Network {
     holder_bytes_per_s: f64,
     /// Whether the priors have been observed, so that estimated times can be compared with a clock.
     pub is_measured: bool,
+    /// The late part of the workers' backlogs since the last update of the links.
+    late_relayed_bytes: u64,
 }
 
 impl Default for Network {
@@ -76,6 +82,7 @@ impl Default for Network {
             worker_bytes_per_s: ASSUMED_BYTES_PER_S[0],
             holder_bytes_per_s: ASSUMED_BYTES_PER_S[0],
             is_measured: false,
+            late_relayed_bytes: 0,
         }
     }
 }
@@ -146,6 +153,11 @@ impl Network {
         Some(&self.meters.get(owner)?.upload)
     }
 
+    /// Returns whether the counters of `holder` support half of its rate, which may otherwise be a prior.
+    pub fn has_proven_rate(&self, holder: PeerKey) -> bool {
+        2.0 * self.meters[holder].upload.get_rate(0.0) >= self.get_uplink(holder).bytes_per_s
+    }
+
     pub fn is_uplink_saturated(&self, key: PeerKey) -> bool {
         self.meters[self.get_owner(key)].upload.is_saturated()
     }
@@ -163,6 +175,12 @@ impl Network {
             .download
             .get_throughput(now, time_scale.round_s)
             >= 0.8 * self.get_download_rate(key)
+    }
+
+    /// Returns whether `key` receives at only a small share of its rate.
+    pub fn is_downlink_idle(&self, now: f64, time_scale: &TimeScale, key: PeerKey) -> bool {
+        let throughput = (self.meters[key].download).get_throughput(now, time_scale.round_s);
+        throughput < IDLE_DOWNLINK_SHARE * self.get_download_rate(key)
     }
 
     /// Returns whether `key` is silent, or its receivers fail to pull from it.
@@ -285,8 +303,10 @@ impl Network {
     /// Records that `byte_count` bytes on `path` are late, although `receiver` has free capacity and
     /// their source reports some. The calls for one `receiver` must be consecutive.
     pub fn record_late_bytes(&mut self, receiver: PeerKey, path: &Path, byte_count: u64) {
-        if (self.endpoints.get(path.uplink)).is_some_and(|endpoint| endpoint.is_holder) {
-            (self.meters[path.uplink].upload).record_late_bytes(receiver, byte_count);
+        match self.endpoints.get(path.uplink).map(|end| end.is_holder) {
+            Some(true) => (self.meters[path.uplink].upload).record_late_bytes(receiver, byte_count),
+            Some(false) => self.late_relayed_bytes += byte_count,
+            None => {}
         }
         self.update_crossings(path, |shared| shared.late_bytes += byte_count);
     }
@@ -384,6 +404,15 @@ impl Network {
         self.holder_bytes_per_s = holder_rate.max(2.0 * self.worker_bytes_per_s);
     }
 
+    /// Returns the late share of the workers' backlogs. Late reports and slow receivers cause it at
+    /// every source, so it is no evidence against a holder.
+    fn take_common_late_share(&mut self) -> f64 {
+        let weights = [1.0, HOLDER_BACKLOG_WEIGHT];
+        let backlogs = (self.endpoints.values())
+            .map(|end| end.uplink.get_backlog_bytes() as f64 * weights[usize::from(end.is_holder)]);
+        std::mem::take(&mut self.late_relayed_bytes) as f64 / backlogs.sum::<f64>().max(1.0)
+    }
+
     /// Updates every link, and makes the sources suspect that have work and have not reported for
     /// the silence of their time scale. Returns the rate of all uplinks together.
     pub fn update_links<'a>(
@@ -392,11 +421,12 @@ impl Network {
         time_scale: &TimeScale,
         get_time_scale: impl Fn(PeerKey) -> &'a TimeScale,
     ) -> f64 {
+        let common_late_share = self.take_common_late_share();
         let owners = self.endpoints.iter().filter(|(key, end)| end.owner == *key);
         let mut total_bytes_per_s = 0.0;
         for key in owners.map(|(key, _)| key).collect::<Vec<_>>() {
             let backlog_bytes = self.endpoints[key].uplink.get_backlog_bytes();
-            self.meters[key].upload.update_lateness(backlog_bytes);
+            (self.meters[key].upload).update_lateness(backlog_bytes, common_late_share);
             self.update_upload_rate(key);
             let download_bytes_per_s = self.get_download_rate(key);
             let (endpoint, silence_s) = (

@@ -257,7 +257,7 @@ impl Collector<'_> {
         let source = source.and_then(|source| self.find_relay(source));
         let needs_relays = source.is_none_or(|relay| self.select_covered(&relay).is_none());
         let offered = self.cells & relays.counts.select_positive();
-        // A small quota goes to the workers that hold whole cells: their masks replace a sample.
+        // A small quota goes to the workers with whole cells: their masks replace a sample.
         let dense = self.cells & relays.dense_counts.select_positive();
         let needs_dense = time_scale.is_leader_busy()
             && self.subtracted.is_empty()
@@ -277,7 +277,7 @@ impl Collector<'_> {
                 if self.quotas[0] == 0 && has_all_cells && scan_count <= SCAN_COUNT {
                     break;
                 }
-                if needs_dense && !is_stage && relay.held & relay.dense & self.cells == 0 {
+                if needs_dense && !is_stage && self.select_usable(relay) & relay.dense == 0 {
                     continue;
                 }
                 let is_new = relay.cells & self.cells != 0 && !known.contains(&relay.key);
@@ -302,6 +302,11 @@ impl Collector<'_> {
         })
     }
 
+    /// Returns the cells that `relay` holds, and with cut-through those that it is receiving.
+    fn select_usable(&self, relay: &Member) -> CellMask {
+        self.cells & [relay.held, relay.cells][usize::from(self.router.allows_cut_through)]
+    }
+
     /// Returns the cells whose needed bytes `relay` has, if they are most of those that it offers.
     fn select_covered(&self, relay: &Member) -> Option<CellMask> {
         let offered = self.cells & relay.cells;
@@ -318,7 +323,7 @@ impl Collector<'_> {
             .copies
             .partition_point(|copies| copies.depth <= depth)
             - 1;
-        let usable = self.cells & [relay.held, relay.cells][usize::from(router.allows_cut_through)];
+        let usable = self.select_usable(relay);
         let has_quota = is_known || self.quotas[level] > 0;
         let is_available = has_quota && usable != 0 && {
             router.add_work(1);

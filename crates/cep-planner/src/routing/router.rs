@@ -151,6 +151,7 @@ impl<'a> Router<'a> {
             uplink.price.max(uplink.duplicate_price) < MAX_SPARE_PRICE
                 && backlog_rounds
                     < MAX_SPARE_BACKLOG_ROUNDS.min(self.budget.rounds - MAX_SPARE_PRICE)
+                && self.network.has_proven_rate(holder)
                 && !self.state.gates.is_throttled(holder)
                 && self.network.iter_locations(self.key).next().is_none()
         }

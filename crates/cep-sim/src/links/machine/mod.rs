@@ -6,6 +6,8 @@
 mod agent;
 mod cache;
 mod cores;
+#[cfg(test)]
+mod hot_holder_tests;
 mod summary;
 mod task;
 #[cfg(test)]

@@ -5,14 +5,14 @@ use serde_json::{Value, json};
 use super::*;
 use crate::links::{Dataset, Options, Summary, Workload, simulate};
 
-const MB: u64 = 1_000_000;
+pub(super) const MB: u64 = 1_000_000;
 const HOST_COUNT: u64 = 6;
 const TASKS_PER_HOST: u64 = 8;
 const TASK_BYTES: u64 = 8 * MB;
 const HOST_BYTES: u64 = TASKS_PER_HOST * TASK_BYTES;
 const RATE: u64 = 20 * MB;
 
-fn build_node(id: String, mut node: Value) -> Value {
+pub(super) fn build_node(id: String, mut node: Value) -> Value {
     node["id"] = id.into();
     node["upload_bytes_per_s"] = (1000 * RATE).into();
     node["download_bytes_per_s"] = (1000 * RATE).into();
@@ -44,11 +44,20 @@ fn run_workload(cache_bytes: u64, repeats: bool, faults: Value) -> Summary {
         "hosts": Vec::from_iter(hosts),
         "faults": faults,
     });
+    simulate_machines(document, RATE, cache_bytes)
+}
+
+/// Runs the workload `document` until every host is complete.
+pub(super) fn simulate_machines(
+    document: Value,
+    holder_send_rate: u64,
+    cache_bytes: u64,
+) -> Summary {
     let workload: Workload = serde_json::from_value(document).unwrap();
     let workload = workload.merge_hosts().unwrap();
     let machines = MachineOptions {
         send_rate: RATE,
-        holder_send_rate: RATE,
+        holder_send_rate,
         receive_rate: RATE,
         write_rate: RATE,
         cache_bytes,
