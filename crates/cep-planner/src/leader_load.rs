@@ -6,8 +6,8 @@
 
 /// The share of its time for which the leader's thread should be busy.
 const TARGET_UTILIZATION: f64 = 0.5;
-/// The utilization from which searches run in batches, and the one down to which they go on so.
-const BATCH_UTILIZATIONS: [f64; 2] = [0.4, 0.1];
+/// Searches run in batches once they have had to shrink, and until the utilization falls to this.
+const MIN_BATCH_UTILIZATION: f64 = 0.1;
 /// The mean wait of receivers for the dispatcher below which a busier thread keeps its searches.
 const MIN_SHRINKING_DELAY_ROUNDS: f64 = 0.3;
 const MAX_SEARCH_DIVISOR: f64 = 32.0;
@@ -78,7 +78,6 @@ impl LeaderLoad {
         if elapsed_s >= MIN_WINDOW_S {
             self.window_start = Some(now);
             let utilization = (std::mem::take(&mut self.busy_s) / elapsed_s).min(1.0);
-            self.needs_batches = utilization > BATCH_UTILIZATIONS[usize::from(self.needs_batches)];
             let (total_delay_s, delay_count) = std::mem::take(&mut self.queue_delays);
             let max_delay_s = MIN_SHRINKING_DELAY_ROUNDS * round_s * f64::from(delay_count);
             let factor = match utilization / TARGET_UTILIZATION {
@@ -89,6 +88,8 @@ impl LeaderLoad {
                 ratio => ratio.max(0.5).powf(elapsed_s / RECOVERY_S),
             };
             self.search_divisor = (self.search_divisor * factor).clamp(1.0, MAX_SEARCH_DIVISOR);
+            self.needs_batches = self.search_divisor > 1.0
+                || self.needs_batches && utilization > MIN_BATCH_UTILIZATION;
         }
         // Longer rounds have fewer assignments, so an overloaded leader loses precision and not
         // throughput.
@@ -141,6 +142,24 @@ mod tests {
         assert_eq!(
             [0.01, 0.5, 0.01].map(&mut run_ticks),
             [1.0, MAX_SEARCH_DIVISOR, 1.0]
+        );
+    }
+
+    #[test]
+    fn batches_start_when_searches_shrink_and_end_when_the_thread_is_idle() {
+        let (mut load, mut now) = (LeaderLoad::default(), 0.0);
+        let mut run_ticks = |(utilization, delay_s): (f64, f64)| {
+            for _ in 0..50 {
+                now += 0.125;
+                load.record_busy_time(0.125 * utilization);
+                load.record_queue_delay(delay_s);
+                load.update_factors(now, 1.0, 0.0, false);
+            }
+            load.needs_batches
+        };
+        assert_eq!(
+            [(0.8, 0.01), (0.8, 0.5), (0.3, 0.01), (0.05, 0.01)].map(&mut run_ticks),
+            [false, true, true, false]
         );
     }
 

@@ -52,8 +52,10 @@ pub struct Settings {
     pub host_affinity: bool,
     /// The number of receivers that an idle node gets before any of them has completed a cell.
     pub initial_slot_count: NonZeroU16,
-    /// The number of threads on which a busy leader searches, including its own. With 1, equal inputs
-    /// give equal outputs. See `journal/parallel-searches.md`.
+    /// The number of threads on which a busy leader searches, including its own. With 6, a saturated
+    /// leader finds more relays, and a job in the model mostly ends 5 to 14% sooner. It is 1 because
+    /// relays cost the hosts CPU time, which limited them on real machines; raise it if the holders
+    /// and the leader's thread are saturated. `journal/parallel-searches.md` has the figures.
     pub search_threads: NonZeroU8,
     /// Set by `rate:LOCATION=RATE` or `rate:LOCATION=OUT:IN`. Other rates are estimated.
     #[serde(skip)]
@@ -164,6 +166,7 @@ mod tests {
             "staging",
             "round_count=-1",
             "round_count=nan",
+            "search_threads=0",
         ] {
             assert!(text.parse::<Settings>().is_err(), "{text}");
         }

@@ -31,7 +31,7 @@ enum Search {
     Receiver(PeerKey),
 }
 
-/// The result of a search, and the backlog in rounds that each of its sources had.
+/// The result of a search, and the backlog in rounds that each of its loaded sources had.
 struct Proposal {
     key: PeerKey,
     draft: Draft,
@@ -51,14 +51,13 @@ impl Changes {
     fn accept(&mut self, state: &State, proposal: &Proposal) -> bool {
         let (key, draft) = (proposal.key, &proposal.draft);
         let (version, budget) = (state.index[key].version, Budget::compute(state, key));
-        let mut legs = draft.legs.iter().zip(&proposal.backlogs).enumerate();
-        let has_sources = legs.all(|(position, (leg, old_rounds))| {
-            let added_rounds = state.get_backlog_rounds(leg.source, key) - old_rounds;
-            let has_capacity = added_rounds <= 0.0
-                || leg.due_at.is_none() && leg.cost + added_rounds < budget.rounds;
-            position > 0 && leg.share == 0.0
-                || has_capacity && state.gates.request_slot(state.now, leg.source, key, false)
-        });
+        let has_sources =
+            (draft.iter_loaded_legs().zip(&proposal.backlogs)).all(|(leg, old_rounds)| {
+                let added_rounds = state.get_backlog_rounds(leg.source, key) - old_rounds;
+                let has_capacity = added_rounds <= 0.0
+                    || leg.due_at.is_none() && leg.cost + added_rounds < budget.rounds;
+                has_capacity && state.gates.request_slot(state.now, leg.source, key, false)
+            });
         // A second receiver of a first copy should compare the first one as a relay.
         let first = draft.legs[0];
         let repeats_copy = first.is_holder
@@ -79,13 +78,18 @@ impl Changes {
     }
 }
 
+/// Returns whether searches run in batches. The queue of a throttled node depends on the order of the
+/// searches, so they then run one by one.
+pub fn is_batching(state: &State) -> bool {
+    state.settings.search_threads.get() > 1
+        && state.load.needs_batches
+        && !state.gates.has_throttles()
+}
+
 impl Dispatcher {
-    /// Returns the time of the next batch, if the queued searches run in batches. The queue of a
-    /// throttled node depends on the order of the searches, so they then run one by one.
+    /// Returns the time of the next batch, if the queued searches run in batches.
     pub fn get_batch_time(&self, state: &State) -> Option<f64> {
-        let has_batches = state.settings.search_threads.get() > 1
-            && state.load.needs_batches
-            && !state.gates.has_throttles();
+        let has_batches = is_batching(state);
         match self.count_queued() {
             0 => None,
             1..MAX_SEARCH_COUNT => has_batches.then_some(self.next_batch_at),
@@ -192,7 +196,8 @@ impl Dispatcher {
             }
             Search::Receiver(key) => (key, search::search_sources(state, key)?),
         };
-        let backlogs = (draft.legs.iter()).map(|leg| state.get_backlog_rounds(leg.source, key));
+        let backlogs =
+            (draft.iter_loaded_legs()).map(|leg| state.get_backlog_rounds(leg.source, key));
         Some(Proposal {
             key,
             backlogs: backlogs.collect(),

@@ -11,6 +11,7 @@ mod threads;
 
 use std::collections::VecDeque;
 
+pub use batch::is_batching;
 use cep_messages::dispatch::WorkerCommand;
 use outbox::Outbox;
 pub use outbox::collect_cells;

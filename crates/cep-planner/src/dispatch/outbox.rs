@@ -25,8 +25,7 @@ impl Outbox {
         let (term, sequence) = (state.term, state.allocate_sequence_number());
         let id = AssignmentId { term, sequence };
         let mut assignment = ActiveAssignment::new(id, draft.pieces.clone(), state.now);
-        let fallbacks = draft.legs[1..].iter().filter(|leg| leg.share > 0.0);
-        let loaded = draft.legs[..1].iter().chain(fallbacks);
+        let loaded = draft.iter_loaded_legs();
         for leg in loaded.clone() {
             state.histories[key].record_connection(leg.source);
             if let Some(due_at) = leg.due_at {

@@ -13,7 +13,7 @@ use cep_layout::{PeerId, VersionId};
 use cep_messages::dispatch::ThrottledSource;
 use slotmap::SecondaryMap;
 
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{self, Dispatcher};
 use crate::flow;
 use crate::peers::PeerKey;
 use crate::routing::Budget;
@@ -51,7 +51,8 @@ pub struct RegionDemand {
 /// After a batch of events, and at [`poll_timeout`](Self::poll_timeout), call
 /// [`run_step`](Self::run_step) until it returns `false`, and send every
 /// [`poll_output`](Self::poll_output). Events may be handled between any two steps. Events about an
-/// unknown peer or version are ignored, and equal inputs give equal outputs.
+/// unknown peer or version are ignored, and equal inputs give equal outputs unless it searches on
+/// several threads.
 #[derive(Debug)]
 pub struct Planner {
     state: State,
@@ -151,6 +152,11 @@ impl Planner {
     /// Returns whether a snapshot is waiting to be indexed.
     pub fn is_indexing(&self) -> bool {
         !self.index_queue.is_empty()
+    }
+
+    /// Returns whether searches run in batches, on several threads.
+    pub fn is_batching(&self) -> bool {
+        dispatch::is_batching(&self.state)
     }
 
     /// Returns whether assignments of a removed source are waiting to be replaced.

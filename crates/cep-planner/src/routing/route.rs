@@ -46,3 +46,11 @@ pub struct Draft {
     /// Whether it replaces or shares an earlier assignment, for which children may be waiting.
     pub is_replacement: bool,
 }
+
+impl Draft {
+    /// Iterates over the first leg, and the fallbacks that are expected to send bytes.
+    pub fn iter_loaded_legs(&self) -> impl Iterator<Item = &Leg> + Clone {
+        let fallbacks = self.legs[1..].iter().filter(|leg| leg.share > 0.0);
+        self.legs[..1].iter().chain(fallbacks)
+    }
+}

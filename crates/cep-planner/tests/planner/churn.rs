@@ -57,6 +57,8 @@ struct Churn {
     dense_share: f64,
     /// The stages that have been started on nodes, and on workers.
     stage_counts: [usize; 2],
+    /// Whether the leader is always busy, and has several threads for its searches.
+    is_busy: bool,
 }
 
 fn get_address(peer: PeerId) -> SocketAddr {
@@ -69,7 +71,7 @@ fn get_location(peer: PeerId) -> Location {
 }
 
 impl Churn {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, is_busy: bool) -> Self {
         let get_bytes = |index| index * SEGMENT_BYTES..(index + 1) * SEGMENT_BYTES;
         let segments = (0..SEGMENT_COUNT).map(|index| (get_bytes(index).into(), [0; 32]));
         let mut builder = ManifestBuilder::new();
@@ -85,6 +87,7 @@ impl Churn {
             next_id: 100,
             dense_share: [0.05, 0.9][seed as usize % 2],
             stage_counts: [0; 2],
+            is_busy,
         };
         churn.start_term();
         churn.attach_all();
@@ -93,7 +96,9 @@ impl Churn {
 
     fn start_term(&mut self) {
         self.term += 1;
-        (self.planner, self.nodes) = (Planner::new(self.term), Default::default());
+        let settings = ["search_threads=1", "search_threads=3"][usize::from(self.is_busy)];
+        self.planner = Planner::with_settings(self.term, settings.parse().unwrap());
+        self.nodes = Default::default();
         (self.receivers.values_mut()).for_each(|receiver| receiver.is_attached = false);
         VERSIONS.into_iter().for_each(|id| self.load_version(id));
     }
@@ -307,6 +312,7 @@ impl Churn {
     /// Advances the clock. The holders of the segments report saturated links.
     fn advance_clock(&mut self, duration: Duration) {
         self.now += duration;
+        (self.planner).record_busy_time(duration * u32::from(self.is_busy));
         for node in 0..NODE_COUNT {
             let busy_ms = self.now.as_millis() as u64 * u64::from(node < SEGMENT_COUNT);
             let load = UploadLoad {
@@ -424,11 +430,26 @@ impl Churn {
 fn completes_after_any_order_of_arrivals_and_departures() {
     let mut stage_counts = [0; 2];
     for seed in 0..16 {
-        let mut churn = Churn::new(seed);
+        let mut churn = Churn::new(seed, false);
         (0..12).for_each(|_| churn.add_worker());
         (0..1500).for_each(|_| churn.apply_random_event());
         assert!(churn.run_until_complete(), "seed {seed}");
         (0..2).for_each(|index| stage_counts[index] += churn.stage_counts[index]);
     }
     assert!(!stage_counts.contains(&0), "stage_counts={stage_counts:?}");
+}
+
+#[test]
+fn completes_after_any_order_of_events_between_batches_of_searches() {
+    let mut batching_count = 0;
+    for seed in 0..8 {
+        let mut churn = Churn::new(seed, true);
+        (0..12).for_each(|_| churn.add_worker());
+        for _ in 0..1500 {
+            churn.apply_random_event();
+            batching_count += usize::from(churn.planner.is_batching());
+        }
+        assert!(churn.run_until_complete(), "seed {seed}");
+    }
+    assert!(batching_count > 1000, "batching_count={batching_count}");
 }

@@ -1,6 +1,7 @@
 //! Checks what the planner assigns, and that every request with a source completes.
 
 mod admission;
+mod batches;
 mod caches;
 mod churn;
 mod cluster;
