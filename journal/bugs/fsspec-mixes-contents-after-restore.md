@@ -19,4 +19,4 @@ A cache records each version's digest beside its files, and raises if the name h
 **What remains.** A cache must work without a cluster, so it serves its files if no leader answers within 2 s. The client is then bound to the cache's digest,
 and mixes nothing. Files that an earlier release has cached have no record, and count as the content that is current at the next miss.
 
-**Test.** `fsspec_mixes_contents_after_restore.py`.
+**Tests.** `fsspec_mixes_contents_after_restore.py`. `cache_without_leader_returns_former_content.py` is expected to fail.

@@ -7,7 +7,7 @@ version, with an empty file that is named after the digest.
 import hashlib
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
@@ -19,14 +19,18 @@ from cep.errors import InvalidRequestError, PathNotFoundError
 
 # How long a cached file waits for a leader. A cache must also work without a cluster.
 _LOOKUP_TIMEOUT = timedelta(seconds=2)
+# The cache reports these in its own way.
+IGNORED_LOOKUP_ERRORS = (InvalidRequestError, PathNotFoundError)
 
 
 def check_cache_digest(
     client: Client, url: str, directories: Sequence[str], is_cached: bool
-) -> None:
+) -> Iterator["_native.Operation[object]"]:
     """Raises if `directories` have other content of the version of `url`.
 
     Unless `url` `is_cached`, it is about to be stored in the last one, which records the digest.
+    The caller runs each yielded lookup, by blocking or on its event loop, and ignores the
+    `IGNORED_LOOKUP_ERRORS`.
     """
     version, path = split_url(url)
     if not _native.is_version_name(version):
@@ -38,11 +42,9 @@ def check_cache_digest(
     binding = client.binding
     if binding.get_bound_digest(version) is None:
         if is_cached:
-            binding.find_path(version, path, _LOOKUP_TIMEOUT).wait()
+            yield binding.find_path(version, path, _LOOKUP_TIMEOUT)
         else:
-            # The cache reports these in its own way.
-            with suppress(InvalidRequestError, PathNotFoundError):
-                binding.stat(version, path, True).wait()
+            yield binding.stat(version, path, True)
     digest = binding.get_bound_digest(version)
     if digest is None and not is_cached:
         return

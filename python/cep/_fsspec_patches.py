@@ -7,7 +7,9 @@ and the pickle of a layer gets the digests.
 """
 
 import functools
-from collections.abc import Awaitable, Callable
+import inspect
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
 from typing import Any
 
 from fsspec.implementations.cached import (
@@ -19,8 +21,10 @@ from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.reference import LazyReferenceMapper, ReferenceFileSystem
 from fsspec.mapping import FSMap
 
+from cep import _native
 from cep._arguments import is_latest, split_url
-from cep._cache_digests import check_cache_digest, describe_outdated_cache
+from cep._asyncio import run_operation
+from cep._cache_digests import IGNORED_LOOKUP_ERRORS, check_cache_digest, describe_outdated_cache
 from cep._fork import ProcessLock
 from cep.errors import InvalidRequestError, prevent_zarr_2_fill_values
 
@@ -41,10 +45,11 @@ def patch_fsspec() -> None:
     for name in ("load_cache", "save_cache", "close_and_update"):
         setattr(CachingFileSystem, name, _wrap_with_lock(getattr(CachingFileSystem, name)))
     CachingFileSystem._open = _wrap_block_cache_open(CachingFileSystem._open)
-    for layer in (SimpleCacheFileSystem, CachingFileSystem):
-        layer._check_file = _wrap_cache_lookup(layer._check_file)
     if original := vars(WholeFileCacheFileSystem).get("_check_file_async"):
         WholeFileCacheFileSystem._check_file_async = _wrap_async_cache_lookup(original)
+        SimpleCacheFileSystem._check_file_async = _wrap_simple_cache_lookup()
+    for layer in (SimpleCacheFileSystem, CachingFileSystem):
+        layer._check_file = _wrap_cache_lookup(layer._check_file)
     for layer in (CachingFileSystem, DirFileSystem, ReferenceFileSystem):
         layer.__reduce__ = _wrap_reduce(layer.__reduce__)
     FSMap.getitems = _wrap_getitems(FSMap.getitems)
@@ -115,7 +120,10 @@ def _wrap_block_cache_open(original: Callable[..., object]) -> Callable[..., obj
     return open_file
 
 
-def _check_cached_version(cache: Any, path: str, is_cached: bool) -> None:
+def _check_cached_version(
+    cache: Any, path: str, is_cached: bool
+) -> Iterator["_native.Operation[object]"]:
+    """Applies `check_cache_digest` to a `cache` above cep."""
     filesystem, url = cache.fs, cache._strip_protocol(path)
     while isinstance(filesystem, CachingFileSystem | DirFileSystem):
         url = filesystem._join(url) if isinstance(filesystem, DirFileSystem) else url
@@ -128,14 +136,16 @@ def _check_cached_version(cache: Any, path: str, is_cached: bool) -> None:
     # With that option, fsspec itself replaces a file whose content has changed.
     if not cache.check_files:
         with prevent_zarr_2_fill_values():
-            check_cache_digest(filesystem.client, url, cache.storage, is_cached)
+            yield from check_cache_digest(filesystem.client, url, cache.storage, is_cached)
 
 
 def _wrap_cache_lookup(original: Callable[..., object]) -> Callable[..., object]:
     @functools.wraps(original)
     def check_file(self: Any, path: str) -> object:
         entry = original(self, path)
-        _check_cached_version(self, path, bool(entry))
+        for lookup in _check_cached_version(self, path, bool(entry)):
+            with prevent_zarr_2_fill_values(), suppress(*IGNORED_LOOKUP_ERRORS):
+                lookup.wait()
         return entry
 
     return check_file
@@ -145,10 +155,23 @@ def _wrap_async_cache_lookup(original: Callable[..., Awaitable[object]]) -> Call
     @functools.wraps(original)
     async def check_file(self: Any, path: str) -> object:
         entry = await original(self, path)
-        _check_cached_version(self, path, bool(entry))
+        for lookup in _check_cached_version(self, path, bool(entry)):
+            with prevent_zarr_2_fill_values(), suppress(*IGNORED_LOOKUP_ERRORS):
+                await run_operation(lookup)
         return entry
 
     return check_file
+
+
+def _wrap_simple_cache_lookup() -> Callable[..., object]:
+    """fsspec's coroutine calls `_check_file`, whose patch would block the event loop."""
+    original = SimpleCacheFileSystem._check_file_async
+    check_local_file = SimpleCacheFileSystem._check_file
+
+    async def check_file(self: Any, path: str) -> object:
+        return check_local_file(self, path) if _reads_cep(self) else await original(self, path)
+
+    return _wrap_async_cache_lookup(check_file)
 
 
 def _wrap_reduce(original: Callable[..., Any]) -> Callable[..., object]:
@@ -157,13 +180,18 @@ def _wrap_reduce(original: Callable[..., Any]) -> Callable[..., object]:
     @functools.wraps(original)
     def reduce_layer(self: Any) -> object:
         function, (layer_type, arguments, options), *rest = reduction = original(self)
-        if arguments or options.get("fs") is not None or not _reads_cep(self):
+        if not _reads_cep(self):
+            return reduction
+        parameters = list(inspect.signature(layer_type.__init__).parameters.values())[1:]
+        names = [item.name for item in parameters if item.kind == item.POSITIONAL_OR_KEYWORD]
+        options = {**dict(zip(names, arguments, strict=False)), **options}
+        if len(arguments) > len(names) or options.get("fs") is not None:
             return reduction
         if isinstance(self, ReferenceFileSystem):
             options = {**options, "fs": self.fss}
         else:
             options = {**options, "fs": self.fs, "target_protocol": None}
-        return function, (layer_type, arguments, options), *rest
+        return function, (layer_type, (), options), *rest
 
     return reduce_layer
 

@@ -35,6 +35,7 @@ CACHE_READS += [f"create_cache({name!r}).cat('run@v1/a')" for name in CACHES[:2]
 CACHE_READS += [f"sync(get_loop(), create_cache({name!r})._cat_file, 'run@v1/a')" for name in CACHES[:2]]
 PICKLE_READS = [f"load_pickle({name!r}).cat_file('run@v1/b')" for name in ("plain", "simplecache")]
 PICKLE_READS += ["load_pickle('client').read('run@v1/b')", "load_pickle('dir').cat_file('b')", "load_pickle('reference').cat('b')"]
+PICKLE_READS += ["load_pickle('positional').cat('b')"]
 
 
 def publish_content(cluster, content, label):
@@ -68,16 +69,18 @@ def find_violations():
         "simplecache": fsspec.url_to_fs("simplecache::cep://run@v1")[0],
         "dir": fsspec.filesystem("dir", path="run@v1", target_protocol="cep"),
         "reference": fsspec.filesystem("reference", fo={"b": ["cep://run@v1/b"]}, remote_protocol="cep"),
+        "positional": fsspec.get_filesystem_class("reference")({"b": ["cep://run@v1/b"]}, remote_protocol="cep"),
     }
     client = cep.Client()
     assert filesystems["plain"].cat("run@v1/a") == client.read("run@v1/a") == b"old"
     for name, value in {**filesystems, "client": client}.items():
         save_pickle(cluster, name, value)
     yield from check_reads(cluster, CACHE_READS + PICKLE_READS, ["old"])
-    scheduler = cluster.processes["scheduler-0"]
-    scheduler.send_signal(signal.SIGSTOP)
+    for name in cluster.schedulers:
+        cluster.processes[name].send_signal(signal.SIGSTOP)
     yield from check_reads(cluster, CACHE_READS, ["old"])
-    scheduler.send_signal(signal.SIGCONT)
+    for name in cluster.schedulers:
+        cluster.processes[name].send_signal(signal.SIGCONT)
 
     cluster.restore_cluster("backup", "holder")
     publish_content(cluster, "old" if IS_CONTROL else "new", "second")
