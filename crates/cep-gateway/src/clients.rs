@@ -33,6 +33,9 @@ pub fn may_take_error_for_absence(request: &Request) -> bool {
 /// Returns whether the S3 `request` may be the one with which `rclone --checksum` asks for a hash. Without a
 /// hash, rclone takes files of equal length for equal. It asks for a modification time in the same way.
 pub fn may_need_md5(request: &Request) -> bool {
-    request.method == Method::HEAD
-        && get_header(request, USER_AGENT).is_some_and(|agent| agent.starts_with("rclone/"))
+    request.method == Method::HEAD && is_from_rclone(request)
+}
+
+pub fn is_from_rclone(request: &Request) -> bool {
+    get_header(request, USER_AGENT).is_some_and(|agent| agent.starts_with("rclone/"))
 }

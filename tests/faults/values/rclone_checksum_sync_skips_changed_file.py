@@ -3,25 +3,10 @@
 Expected: the content of the second version, or an error. CONTROL=1 leaves out `--checksum`. Requires `rclone`.
 """
 
-import os
-import subprocess
-
 from harness.file_tree import create_content, start_server, write_files
 from harness.local_cluster import start_cluster
+from harness.rclone import format_remote, run_rclone
 from harness.script import IS_CONTROL, run_reproduction
-
-
-def format_remote(server):
-    info = server.info
-    keys = f"access_key_id={info['access_key_id']},secret_access_key={info['secret_access_key']}"
-    return f":s3,provider=Other,{keys},endpoint='{info['s3_endpoint']}':cep"
-
-
-def run_rclone(*arguments):
-    environment = {"PATH": os.environ["PATH"], "AWS_EC2_METADATA_DISABLED": "true"}
-    return subprocess.run(
-        ["rclone", "--config", os.devnull, *arguments], capture_output=True, text=True, timeout=100, env=environment
-    )
 
 
 def find_violations():

@@ -41,6 +41,8 @@ struct Selection<'a> {
     after: &'a str,
     is_recursive: bool,
     count: usize,
+    /// Whether a prefix that names a file as a directory is an error, and not an empty listing.
+    refuses_file_prefix: bool,
 }
 
 impl Selection<'_> {
@@ -106,8 +108,16 @@ impl Selection<'_> {
         };
         let directory_path = prefix.rsplit_once('/').map_or("", |(path, _)| path);
         let directory = ignore_absence(namespace.find_entry(version, directory_path).await)?;
-        let Some(directory) = directory.filter(|entry| entry.length.is_none()) else {
-            return Ok(());
+        let directory = match directory {
+            Some(entry) if entry.length.is_none() => entry,
+            Some(_) if self.refuses_file_prefix => {
+                return Err(Error::failed(format_args!(
+                    "the prefix {:?} names the file {directory_path:?} as a directory, as rclone does after \
+                     its HEAD request has failed or timed out",
+                    self.prefix
+                )));
+            }
+            _ => return Ok(()),
         };
         let first_key = prefix.max(after);
         let mut next_start = Some(
@@ -151,7 +161,14 @@ fn ignore_absence<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
 }
 
 /// Returns the element `ListBucketResult` for `query`. A continuation token is the last key, encoded.
-pub async fn list_objects(namespace: &Namespace, query: &Query) -> Result<String, Rejection> {
+///
+/// rclone takes a file whose `HEAD` has failed for a directory, and an empty listing of that for success. So it
+/// needs `refuses_file_prefix`. Other clients list a file in that way to test its type.
+pub async fn list_objects(
+    namespace: &Namespace,
+    query: &Query,
+    refuses_file_prefix: bool,
+) -> Result<String, Rejection> {
     query.check_names(&PARAMETER_NAMES)?;
     let get_text = |name| query.get(name).unwrap_or_default();
     let is_version_2 = get_text("list-type") == "2";
@@ -180,6 +197,7 @@ pub async fn list_objects(namespace: &Namespace, query: &Query) -> Result<String
         },
         is_recursive: delimiter.is_empty(),
         count: max_count + 1,
+        refuses_file_prefix,
     };
     let mut items = selection.list_items(namespace).await?;
     let has_more = items.len() > max_count;

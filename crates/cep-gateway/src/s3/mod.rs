@@ -12,7 +12,7 @@ use hyper::header::HeaderName;
 use hyper::{Method, StatusCode};
 
 use crate::Secret;
-use crate::clients::may_need_md5;
+use crate::clients::{is_from_rclone, may_need_md5};
 use crate::object::ObjectReader;
 use crate::response::{
     Rejection, Request, Response, build_xml_response, check_method, decode_path, set_header,
@@ -53,7 +53,7 @@ pub async fn handle_request(
         (BUCKET, "") if query.get("location").is_some() => {
             format!("<LocationConstraint xmlns=\"{XML_NAMESPACE}\"/>")
         }
-        (BUCKET, "") => listing::list_objects(namespace, &query).await?,
+        (BUCKET, "") => listing::list_objects(namespace, &query, is_from_rclone(request)).await?,
         (BUCKET, key) => {
             query.check_names(&[])?;
             let (name, path) = key.split_once('/').unwrap_or((key, ""));
@@ -67,8 +67,14 @@ pub async fn handle_request(
             let mut response = objects.send_file(request, &version, &entry).await?;
             if may_need_md5(request) {
                 let file = objects.open_file(&version, &entry)?;
-                let hash = hashes.compute_hash(entry.files.start, &file).await?;
-                set_header(&mut response, MD5_HEADER, hash);
+                match hashes.compute_hash(entry.files.start, &file).await {
+                    Ok(hash) => set_header(&mut response, MD5_HEADER, hash),
+                    // After an error, rclone would assume the current time, and overwrite an intact copy.
+                    Err(error @ Error::Unavailable(_)) => tracing::warn!(
+                        "rclone gets no MD5 hash of {key:?}, so --checksum compares only its length: {error}"
+                    ),
+                    Err(error) => return Err(error.into()),
+                }
             }
             return Ok(response);
         }
