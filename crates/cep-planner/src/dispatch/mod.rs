@@ -40,6 +40,8 @@ const MAX_MISS_COUNT: u32 = 3;
 const MAX_DECLINED_OFFER_COUNT: u32 = 2;
 /// The scan divisor from which the leader counts as busy.
 const MAX_OFFER_DIVISOR: f64 = 2.0;
+/// The searches for second sources that a report of an idle receiver gets even from a busy leader.
+const MIN_SHARING_SEARCH_COUNT: f64 = 6.0;
 /// The longest pause between two unsuccessful searches, unless that is less than half a round.
 const MAX_RETRY_S: f64 = 2.0;
 /// The limit of the periodic searches of all receivers with an assignment, and of all without.
@@ -352,9 +354,11 @@ impl Dispatcher {
             return;
         }
         let count = state.assignments[key].assignments.len();
-        let pause_s = state.get_time_scale(key).round_s * state.time_scale.get_scan_divisor();
-        let mut search_count =
-            (MAX_ASSIGNMENT_COUNT as f64 / state.load.search_divisor.powi(2)).ceil() as usize;
+        let divisor = search::get_sharing_divisor(state, key);
+        let pause_s = state.get_time_scale(key).round_s * divisor;
+        let mut search_count = (MAX_ASSIGNMENT_COUNT as f64 / state.load.search_divisor.powi(2))
+            .max(MIN_SHARING_SEARCH_COUNT / divisor)
+            .ceil() as usize;
         for position in 0..count.min(MAX_ASSIGNMENT_COUNT.saturating_sub(count)) {
             if search_count > 0
                 && let Some(draft) = search::search_second_source(state, key, position)

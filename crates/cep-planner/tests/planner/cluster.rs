@@ -49,6 +49,8 @@ pub struct Cluster {
     pub rng: StdRng,
     /// The probability with which a message is lost, and with which it is repeated.
     pub fault_probability: f64,
+    /// Whether the planner's thread is saturated, and reports wait a tick for it.
+    pub is_leader_busy: bool,
     /// The (receiver, source) pairs that cannot connect.
     pub blocked_pairs: BTreeSet<(PeerId, PeerId)>,
     pub receivers: BTreeMap<PeerId, Receiver>,
@@ -91,6 +93,7 @@ impl Cluster {
             now: Duration::ZERO,
             rng: StdRng::seed_from_u64(seed),
             fault_probability: 0.0,
+            is_leader_busy: false,
             blocked_pairs: BTreeSet::new(),
             receivers: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
@@ -163,8 +166,11 @@ impl Cluster {
     }
 
     pub fn run_tick(&mut self) {
+        let busy_time = TICK * u32::from(self.is_leader_busy);
+        self.planner.record_busy_time(busy_time);
+        self.now += busy_time;
         self.run_planner();
-        self.now += TICK;
+        self.now += TICK - busy_time;
         for peer in self.receivers.keys().copied().collect::<Vec<_>>() {
             self.run_receiver(peer);
         }

@@ -8,6 +8,7 @@ mod cluster;
 mod large_requests;
 mod lost_cells;
 mod rates;
+mod relays;
 mod routes;
 mod scarcity;
 
@@ -62,10 +63,19 @@ fn add_random_worker(cluster: &mut Cluster, length: u64) {
 
 #[test]
 fn completes_despite_lost_messages_deaths_and_elections() {
+    check_completion_with_faults(false);
+}
+
+#[test]
+fn a_busy_leader_completes_despite_lost_messages_deaths_and_elections() {
+    check_completion_with_faults(true);
+}
+
+fn check_completion_with_faults(is_leader_busy: bool) {
     let holder_sets = [vec![0, 1], vec![1], vec![2, 0], vec![1, 2, 3], vec![3]];
     for seed in 0..25 {
         let mut cluster = Cluster::new(seed, 5, &holder_sets);
-        cluster.fault_probability = 0.1;
+        (cluster.fault_probability, cluster.is_leader_busy) = (0.1, is_leader_busy);
         for _ in 0..40 {
             add_random_worker(&mut cluster, 5 * SEGMENT_BYTES);
             let worker = *cluster.receivers.keys().choose(&mut cluster.rng).unwrap();
