@@ -53,6 +53,8 @@ pub struct Cluster {
     pub is_leader_busy: bool,
     /// The (receiver, source) pairs that cannot connect.
     pub blocked_pairs: BTreeSet<(PeerId, PeerId)>,
+    /// The sources whose assignments never progress or end.
+    pub stalled_sources: BTreeSet<PeerId>,
     pub receivers: BTreeMap<PeerId, Receiver>,
     /// The bytes that each source has sent.
     pub sent_bytes: BTreeMap<PeerId, u64>,
@@ -95,6 +97,7 @@ impl Cluster {
             fault_probability: 0.0,
             is_leader_busy: false,
             blocked_pairs: BTreeSet::new(),
+            stalled_sources: BTreeSet::new(),
             receivers: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
             remote_bytes: 0,
@@ -416,6 +419,9 @@ impl Cluster {
         assignment: &Assignment,
         free_bytes: &mut u64,
     ) -> Option<AssignmentResult> {
+        if self.stalled_sources.contains(&assignment.source.peer) {
+            return None;
+        }
         let mut result = AssignmentResult {
             id: assignment.id,
             source_bytes: 0,

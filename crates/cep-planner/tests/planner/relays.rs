@@ -108,3 +108,19 @@ fn large_assignments_make_new_relays_affordable_for_workers_with_many_connection
     let [priced_bytes, free_bytes] = [1e12, 1e3].map(count_hot_bytes);
     assert!(free_bytes < priced_bytes, "{free_bytes} and {priced_bytes}");
 }
+
+#[test]
+fn a_busy_leader_soon_shares_the_stalled_assignments_of_an_idle_worker() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0, 1]; 4]);
+    cluster.is_leader_busy = true;
+    let worker = add_worker(&mut cluster, 0..4 * SEGMENT_BYTES);
+    while cluster.receivers[&worker].missing.count() > SEGMENT_BYTES / 4 {
+        cluster.run_tick();
+    }
+    let source = cluster.get_assignments(worker)[0].source.peer;
+    cluster.stalled_sources.insert(source);
+    let stalled_at = cluster.now;
+    assert!(cluster.run_until_complete(TIMEOUT));
+    let wait = cluster.now - stalled_at;
+    assert!(wait.as_millis() <= 500, "{wait:?}");
+}
