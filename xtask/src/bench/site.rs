@@ -54,6 +54,12 @@ pub struct Arguments {
     /// Kill the leader, 1% of the hosts and 2% of the holders at this time, for good.
     #[arg(long, value_parser = parse_duration)]
     fault_at: Option<Duration>,
+    /// Make 3% of the holders slower by this factor.
+    #[arg(long, default_value_t = 1.0)]
+    holder_slowdown: f64,
+    /// Stall the paths between 1.5% of the hosts and a tenth of the machines for this long, with gaps of 2 s.
+    #[arg(long, default_value = "0", value_parser = parse_duration)]
+    stall_duration: Duration,
     /// Count the time that responses wait for the cores as busy time of the uplink.
     #[arg(long)]
     report_busy_cores: bool,
@@ -87,6 +93,8 @@ pub fn run_benchmark(arguments: &Arguments) -> anyhow::Result<()> {
             write_rate: arguments.write_rate,
             cache_bytes: arguments.cache_size,
             cache_growth_interval: arguments.cache_growth_interval,
+            holder_slowdown: arguments.holder_slowdown,
+            stall_duration: arguments.stall_duration,
             demand_interval: arguments.demand_interval,
             reports_busy_cores: arguments.report_busy_cores,
         }),

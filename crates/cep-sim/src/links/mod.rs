@@ -185,7 +185,20 @@ impl Simulation<'_> {
             Event::Transit(ref transit) if transit.0.is_complete() => {
                 let hosts = transit.0.source.into_iter().chain(transit.0.destination);
                 let times = hosts.map(|host| self.hosts[host].silent_until);
-                times.max().unwrap_or_default()
+                let ends = transit.0.source.zip(transit.0.destination);
+                let stall_end =
+                    (self.options.machines.as_ref())
+                        .zip(ends)
+                        .map(|(options, ends)| {
+                            let machines =
+                                [ends.0, ends.1].map(|host| self.network.get_link_index(host));
+                            options.get_stall_end(
+                                self.queue.now(),
+                                machines,
+                                self.workload.holders.len(),
+                            )
+                        });
+                times.chain(stall_end).max().unwrap_or_default()
             }
             Event::SessionTick(peer) | Event::WorkerTimer(peer) | Event::DeferralTimer(peer) => {
                 self.hosts[self.peers[peer].host].paused_until

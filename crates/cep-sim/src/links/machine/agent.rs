@@ -277,7 +277,7 @@ impl<'a> Simulation<'a> {
                     send_queue.busy_since.get_or_insert(now);
                 }
                 let rate = match *host < self.workload.holders.len() {
-                    true => options.holder_send_rate,
+                    true => options.get_holder_send_rate(*host),
                     false => options.send_rate,
                 };
                 (self.answer_first_pull(*host), rate)

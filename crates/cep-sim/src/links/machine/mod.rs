@@ -25,6 +25,12 @@ use task::Task;
 use super::HostIndex;
 use super::messages::Job;
 
+const SLOW_HOLDER_INTERVAL: usize = 32;
+const STALLED_HOST_INTERVAL: usize = 64;
+const STALLED_PATH_INTERVAL: usize = 10;
+/// The time between two stalls of a path.
+const STALL_GAP: Duration = Duration::from_secs(2);
+
 /// Each rate is that of a machine whose cores do nothing else, in bytes per second.
 #[derive(Clone, Debug)]
 pub struct MachineOptions {
@@ -40,6 +46,39 @@ pub struct MachineOptions {
     pub demand_interval: Duration,
     /// Whether the time that responses wait for the cores counts as busy time of the uplink.
     pub reports_busy_cores: bool,
+    /// The factor by which the cores of every 32nd holder are slower.
+    pub holder_slowdown: f64,
+    /// For how long at a time the paths between every 64th host and a tenth of the machines carry nothing.
+    pub stall_duration: Duration,
+}
+
+impl MachineOptions {
+    pub(super) fn get_holder_send_rate(&self, holder: HostIndex) -> u64 {
+        match holder % SLOW_HOLDER_INTERVAL == SLOW_HOLDER_INTERVAL / 3 {
+            true => (self.holder_send_rate as f64 / self.holder_slowdown) as u64,
+            false => self.holder_send_rate,
+        }
+    }
+
+    /// Returns the end of the stall of the path between two machines, or a past time.
+    pub(super) fn get_stall_end(
+        &self,
+        now: Duration,
+        machines: [usize; 2],
+        holder_count: usize,
+    ) -> Duration {
+        let is_stalled = |(own, other): (usize, usize)| {
+            (own.checked_sub(holder_count)).is_some_and(|host| host % STALLED_HOST_INTERVAL == 1)
+                && other % STALLED_PATH_INTERVAL == STALLED_PATH_INTERVAL / 2
+        };
+        let [left, right] = machines;
+        let period = self.stall_duration + STALL_GAP;
+        let phase = Duration::from_nanos((now.as_nanos() % period.as_nanos()) as u64);
+        match is_stalled((left, right)) || is_stalled((right, left)) {
+            true => now - phase + self.stall_duration,
+            false => Duration::ZERO,
+        }
+    }
 }
 
 /// A holder, or the hosts that share one agent.

@@ -64,6 +64,8 @@ pub(super) fn simulate_machines(
         cache_growth_interval: Duration::ZERO,
         demand_interval: Duration::from_millis(50),
         reports_busy_cores: false,
+        holder_slowdown: 1.0,
+        stall_duration: Duration::ZERO,
     };
     let options = Options {
         machines: Some(machines),
