@@ -36,6 +36,8 @@ pub(crate) struct Group {
     pub peer: PeerId,
     pub replacement_delay: Duration,
     pub replaceable_at: Mutex<Instant>,
+    /// From then on, it may be replaced as soon as its receiver has nothing to pull.
+    pub expeditable_at: Instant,
     pub receiver: OnceLock<Weak<Receiver>>,
     /// Among them are tasks that have ended or moved to another group.
     pub tasks: Mutex<Vec<Arc<Subscription>>>,

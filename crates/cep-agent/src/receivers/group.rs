@@ -46,6 +46,7 @@ impl Group {
             peer: AgentRegistration::derive_peer(rand::random()),
             replacement_delay,
             replaceable_at: Mutex::new(Instant::now() + replacement_delay),
+            expeditable_at: Instant::now() + replacement_delay / IDLE_DELAY_DIVISOR,
             receiver: OnceLock::new(),
             tasks: Mutex::default(),
             demand_changed: Notify::new(),
@@ -64,14 +65,24 @@ impl Group {
     /// Returns whether it has.
     pub(super) fn expedite_if_idle(&self, now: Instant) -> bool {
         let mut replaceable_at = self.replaceable_at.lock();
-        let max_advance = self.replacement_delay - self.replacement_delay / IDLE_DELAY_DIVISOR;
-        let is_expedited = (now..now + max_advance).contains(&replaceable_at)
-            && (self.receiver.get().and_then(Weak::upgrade))
-                .is_some_and(|receiver| !receiver.inspect(Worker::has_open_demand));
+        let is_expedited = now < *replaceable_at && now >= self.expeditable_at && self.is_idle();
         if is_expedited {
             *replaceable_at = now;
         }
         is_expedited
+    }
+
+    /// Keeps it until at least `time`, unless its receiver has nothing to pull.
+    pub(super) fn postpone_replacement(&self, time: Instant) {
+        if !self.is_idle() {
+            let mut replaceable_at = self.replaceable_at.lock();
+            *replaceable_at = time.max(*replaceable_at);
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        (self.receiver.get().and_then(Weak::upgrade))
+            .is_some_and(|receiver| !receiver.inspect(Worker::has_open_demand))
     }
 
     /// Makes it pull for `task`, unless it has been retired.

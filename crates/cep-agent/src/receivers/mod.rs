@@ -9,8 +9,9 @@
 //!
 //! The first task of a group does not wait. A later one joins if the receiver covers it, and otherwise the
 //! group is replaced. That loses its assignments, so each replacement collects tasks for twice as long as
-//! the last, unless the receiver runs out of work.
+//! the last, and until a burst of arrivals has ended, unless the receiver runs out of work.
 
+mod burst;
 mod group;
 pub(crate) mod layouts;
 mod store;
@@ -33,8 +34,8 @@ pub(crate) use upstream::Upstream;
 /// The bounds of the time from the start of a group to its replacement.
 const MIN_REPLACEMENT_DELAY: Duration = Duration::from_millis(20);
 const MAX_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
-/// Beyond this many groups of similar tasks that are younger than the duration, a task joins one of them.
-const MAX_RECENT_GROUP_COUNT: usize = 2;
+/// If the groups of similar tasks that are younger than the duration have this many tasks, a task joins one of them.
+const MAX_RECENT_TASK_COUNT: usize = 2;
 const RECENT_GROUP_DURATION: Duration = Duration::from_secs(10);
 /// Tasks that start this far apart never add to each other's wait.
 const MAX_START_DIFFERENCE: Duration = Duration::from_secs(30);
@@ -168,6 +169,10 @@ fn get_footprint(task: &Subscription) -> Footprint {
 /// Adds each of `tasks` to one of `groups` that covers it, or plans a group for it.
 fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>>) -> Plan {
     let mut plan = Plan::default();
+    let start_times = tasks.iter().map(|task| task.started_at);
+    if let Some(end) = burst::estimate_burst_end(start_times).filter(|&end| end > now) {
+        (groups.iter()).for_each(|group| group.postpone_replacement(end));
+    }
     let is_due = |group: &&Arc<Group>| group.get_replaceable_at() <= now;
     (plan.replaced).extend(
         groups
@@ -210,14 +215,21 @@ fn plan_groups(now: Instant, groups: &[Arc<Group>], tasks: Vec<Arc<Subscription>
         {
             continue;
         }
+        let recent = running.iter().filter(|(_, oldest)| {
+            now < oldest.started_at + RECENT_GROUP_DURATION && are_similar(oldest, &task)
+        });
+        let recent_counts = recent.clone().map(|(group, _)| group.tasks.lock().len());
+        let joins_recent = recent_counts.sum::<usize>() >= MAX_RECENT_TASK_COUNT;
+        // Each arrival would otherwise compute the overlaps of all waiting tasks again.
+        if joins_recent && !running.iter().any(|(group, _)| is_due(group)) {
+            plan.waiting.push(task);
+            continue;
+        }
         let overlapping = running.iter().filter(|(group, oldest)| {
             can_share_receiver((oldest, &group.footprint), (&task, &footprint))
         });
         let mut replaced = Vec::from_iter(overlapping.map(|(group, _)| *group));
-        let recent = running.iter().filter(|(_, oldest)| {
-            now < oldest.started_at + RECENT_GROUP_DURATION && are_similar(oldest, &task)
-        });
-        if replaced.is_empty() && recent.clone().count() >= MAX_RECENT_GROUP_COUNT {
+        if replaced.is_empty() && joins_recent {
             replaced.extend(
                 recent
                     .map(|(group, _)| *group)
