@@ -48,6 +48,8 @@ struct Meters {
     upload: UploadMeter,
     download: DelayMeter,
     failures: Backoff,
+    /// When a receiver last completed an assignment from it. Only its path to the leader may be silent.
+    delivered_at: f64,
 }
 
 /// The links that an assignment loads, other than its receiver's.
@@ -116,6 +118,7 @@ impl Network {
             upload: UploadMeter::default(),
             download: DelayMeter::new(now),
             failures: Backoff::default(),
+            delivered_at: now,
         };
         self.meters.insert(key, meters);
     }
@@ -366,9 +369,9 @@ impl Network {
         }
     }
 
-    pub fn record_success(&mut self, source: PeerKey) {
-        let meters = self.meters.get_mut(source);
-        if meters.is_some_and(|meters| std::mem::take(&mut meters.failures).count > 0) {
+    pub fn record_success(&mut self, now: f64, source: PeerKey) {
+        if let Some(meters) = self.meters.get_mut(source) {
+            (meters.failures, meters.delivered_at) = (Backoff::default(), now);
             self.endpoints[source].suspect_until = 0.0;
         }
     }
@@ -413,7 +416,7 @@ impl Network {
         std::mem::take(&mut self.late_relayed_bytes) as f64 / backlogs.sum::<f64>().max(1.0)
     }
 
-    /// Updates every link, and makes the sources suspect that have work and have not reported for
+    /// Updates every link, and makes the sources suspect that have work and have neither reported nor delivered for
     /// the silence of their time scale. Returns the rate of all uplinks together.
     pub fn update_links<'a>(
         &mut self,
@@ -433,7 +436,9 @@ impl Network {
                 &mut self.endpoints[key],
                 get_time_scale(key).get_silence_s(),
             );
-            if backlog_bytes > 0 && now - self.meters[key].upload.report_expected_since > silence_s
+            if backlog_bytes > 0
+                && now - self.meters[key].upload.report_expected_since > silence_s
+                && now - self.meters[key].delivered_at > silence_s
             {
                 endpoint.suspect_until = now + 2.0 * silence_s;
             }

@@ -298,7 +298,7 @@ fn record_result(state: &mut State, key: PeerKey, result: &AssignmentResult) {
         if state.index.get(source).is_some() {
             history.record_relay_result(state.now, false);
         }
-        state.network.record_success(source);
+        state.network.record_success(state.now, source);
         record_round_trip(state, key, source, result.round_trip_us as f32 / 1e6);
     }
     // A relay may answer without ever having a byte: its address leads elsewhere, or its output is gone.

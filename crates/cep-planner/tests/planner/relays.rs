@@ -124,3 +124,17 @@ fn a_busy_leader_soon_shares_the_stalled_assignments_of_an_idle_worker() {
     let wait = cluster.now - stalled_at;
     assert!(wait.as_millis() <= 500, "{wait:?}");
 }
+
+#[test]
+fn a_holder_that_delivers_stays_in_use_while_its_reports_are_stalled() {
+    let mut cluster = Cluster::new(1, 2, &vec![vec![0, 1]; 16]);
+    let worker = add_worker(&mut cluster, 0..16 * SEGMENT_BYTES);
+    while !cluster.receivers[&worker].missing.is_empty() {
+        assert!(cluster.now < TIMEOUT);
+        let load = UploadLoad::default();
+        (cluster.planner).handle_upload_load(cluster.now, PeerId(0), load);
+        cluster.run_tick();
+    }
+    let sent_bytes = get_sent_bytes(&cluster, 1);
+    assert!(sent_bytes > 6 * SEGMENT_BYTES, "{sent_bytes}");
+}
