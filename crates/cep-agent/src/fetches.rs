@@ -8,8 +8,12 @@ use cep_transport::RateLimiter;
 use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
 
 use crate::cache::{Block, VersionKey};
+
+/// The limit of the concurrent fetches for tasks that wait for their turn.
+const MAX_TURN_FETCH_COUNT: usize = 16;
 
 pub(crate) type FetchResult = (Result<Arc<Block>, FetchRefusal>, FetchCounts);
 
@@ -22,6 +26,7 @@ type RunningFetch = (RangeSet, SharedFetch);
 pub(crate) struct Fetches {
     pub(crate) by_segment: Mutex<FxHashMap<(VersionKey, SegmentId), Vec<RunningFetch>>>,
     pub(crate) limiter: RateLimiter,
+    pub(crate) turn_permits: Semaphore,
 }
 
 impl Fetches {
@@ -29,6 +34,7 @@ impl Fetches {
         Self {
             by_segment: Mutex::default(),
             limiter: RateLimiter::new(download_limit),
+            turn_permits: Semaphore::new(MAX_TURN_FETCH_COUNT),
         }
     }
 

@@ -120,6 +120,8 @@ pub(crate) struct SubscriptionState {
     pub group: Weak<Group>,
     /// The last status of any of its groups. A new group has none at first.
     pub status: Option<Arc<GroupStatus>>,
+    /// When it last took leaves for its task.
+    pub sent_at: Option<Instant>,
     /// When it last began to lack bytes.
     pub activated_at: Option<Instant>,
 }

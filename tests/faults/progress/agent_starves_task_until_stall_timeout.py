@@ -2,7 +2,7 @@
 
 Trigger: TASK_COUNT tasks of one host start together, use an agent, and need disjoint ranges of healthy holders. The link needs
 about twice `--stall-timeout` for all of them. There is no fault. CONTROL=1 runs no agent.
-Expected: every task completes, as it does without an agent.
+Expected: every task completes, as it does without an agent. None is silent for over 30 s, or without a byte for over 45 s.
 With the default timeout of 10 minutes: STALL_TIMEOUT= TASK_COUNT=200 RATE=3500kbit DURATION_S=700
 """
 
@@ -24,4 +24,8 @@ gaps_s = sorted(round(get_longest_byte_gap(run)) for run in runs)
 print(f"states {count_states(runs)}, stalls {count_stall_reasons(runs)}")
 print(f"time without a byte: median {gaps_s[len(gaps_s) // 2]} s, maximum {gaps_s[-1]} s")
 errors = [run.get_summary()["error"] for run in runs if run.get_summary().get("state") == "retry"]
-exit_with_verdict(bool(errors), f"{len(errors)} of {TASK_COUNT} tasks exited with 4: {errors[:1]}")
+silence_s = max(run.get_longest_stall() for run in runs)
+exit_with_verdict(
+    bool(errors) or silence_s > 30 or gaps_s[-1] > 45,
+    f"{len(errors)} of {TASK_COUNT} tasks exited with 4: {errors[:1]}; the longest silence was {silence_s:.0f} s",
+)

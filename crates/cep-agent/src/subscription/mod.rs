@@ -133,6 +133,7 @@ pub(crate) async fn serve_subscription(
     tokio::select! {
         result = follow_task => result,
         () = denial => Ok(()),
+        never = subscription.fetch_while_waiting(credential) => match never {},
     }
 }
 
@@ -311,6 +312,9 @@ impl Subscription {
         let mut state = self.state.lock();
         let backlog_bytes = state.queue.backlog_bytes;
         let batch = state.queue.take_batch(&self.positions, leaf_limit);
+        if !batch.pieces.is_empty() {
+            state.sent_at = Some(Instant::now());
+        }
         self.update_saturation(&mut state);
         // The last leaves end its demand, and evicted ones renew it.
         if state.queue.backlog_bytes != backlog_bytes

@@ -138,7 +138,7 @@ impl Worker {
     }
 
     /// The agent's `receiver` for this request has had no byte for `idle_time`, because of `stall`. A request
-    /// that waits for its turn there is not stalled, unless it also waits for its own output.
+    /// that waits for its turn there does not reach its stall timeout, unless it also waits for its own output.
     pub fn handle_agent_status(
         &mut self,
         now: Duration,
@@ -154,7 +154,9 @@ impl Worker {
             && !self.is_storing()
             && self.coverage.find_missing(0).is_some()
         {
-            self.progress_at = self.progress_at.max(now.saturating_sub(idle_time));
+            let advance = now.saturating_sub(self.progress_at + idle_time);
+            self.progress_at += advance;
+            self.turn_wait += advance;
         }
     }
 
@@ -193,7 +195,7 @@ impl Worker {
         self.accepted_block_count -= 1;
         self.held_bytes += selected_bytes;
         self.download_reporter.record_delivery(now, selected_bytes);
-        self.progress_at = now;
+        self.record_progress(now);
         self.relay_revision += 1;
         self.may_pull = true;
     }

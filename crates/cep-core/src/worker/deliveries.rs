@@ -96,7 +96,7 @@ impl Worker {
         };
         self.coverage.add_held(block.segment, served);
         if !served.is_empty() {
-            self.progress_at = now;
+            self.record_progress(now);
         }
         if let Some(absence) = absence {
             self.apply_absence(now, pull, block, served, absence);

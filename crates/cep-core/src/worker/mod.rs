@@ -207,6 +207,8 @@ pub struct Worker {
     timer_delay: Duration,
     /// The time of the last verified byte.
     progress_at: Duration,
+    /// The time by which the bytes of an agent's other tasks have advanced `progress_at` since that byte.
+    turn_wait: Duration,
     relay_revision: u64,
     actions: VecDeque<Action>,
 }
@@ -261,6 +263,7 @@ impl Worker {
             checked_at: now,
             timer_delay: Duration::ZERO,
             progress_at: started_at,
+            turn_wait: Duration::ZERO,
             relay_revision: 0,
             actions: VecDeque::new(),
         }
@@ -311,7 +314,7 @@ impl Worker {
     pub fn handle_verified(&mut self, segment: SegmentId, leaves: &RangeSet, selected_bytes: u64) {
         self.coverage.add_held(segment, leaves);
         self.held_bytes += selected_bytes;
-        self.progress_at = self.progress_at.max(self.checked_at);
+        self.record_progress(self.checked_at);
         self.relay_revision += 1;
     }
 

@@ -73,7 +73,7 @@ impl Worker {
             return;
         };
         (stream.cursor, stream.consumed_at) = (cursor, now);
-        self.progress_at = self.progress_at.max(now);
+        (self.progress_at, self.turn_wait) = (self.progress_at.max(now), Duration::ZERO);
         let positions = &self.coverage.positions;
         if let Some(end) = stream.advance_window(positions.layout(), self.delegation.is_none()) {
             self.coverage.deferred = positions.select_from_packed_offset(end);

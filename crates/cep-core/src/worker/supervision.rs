@@ -85,7 +85,7 @@ impl Worker {
         self.checked_at = now;
         self.timer_delay = (self.timer_delay * 3 + delay.min(MAX_TIMER_DELAY)) / 4;
         if self.has_readable_bytes() {
-            self.progress_at = now;
+            self.record_progress(now);
         }
         self.check_admission(now, monitor);
         self.cancel_superseded_pulls();
@@ -187,6 +187,15 @@ impl Worker {
     /// Returns the time since the last verified byte, without the pauses of this process.
     pub fn get_idle_time(&self) -> Duration {
         self.checked_at.saturating_sub(self.progress_at)
+    }
+
+    /// Like [`Worker::get_idle_time`], and includes the wait for the other tasks of an agent.
+    pub fn get_time_without_bytes(&self) -> Duration {
+        self.get_idle_time() + self.turn_wait
+    }
+
+    pub(super) fn record_progress(&mut self, now: Duration) {
+        (self.progress_at, self.turn_wait) = (self.progress_at.max(now), Duration::ZERO);
     }
 
     /// Returns the cause of the current [`Worker::get_idle_time`].

@@ -438,7 +438,14 @@ impl Driver {
             self.stopwatch.read_elapsed()
         };
         let report_age = receiver.inspect(Worker::get_report_age);
-        let Some(action) = self.waits.check_stall(Instant::now(), duration, report_age) else {
+        let mut action = self.waits.check_stall(Instant::now(), duration, report_age);
+        // A wait for the other tasks of an agent is announced, but has no timeout.
+        let time_without_bytes = duration.max(receiver.inspect(Worker::get_time_without_bytes));
+        if action.is_none() && self.is_registered() {
+            let is_due = (self.waits).take_announcement(Instant::now(), time_without_bytes);
+            action = is_due.then_some(StallAction::Announce);
+        }
+        let Some(action) = action else {
             return Ok(());
         };
         // A leader that refuses the registration never confirms the loss.
@@ -461,7 +468,7 @@ impl Driver {
                 .sorted()
                 .dedup()
                 .collect(),
-            duration,
+            duration: time_without_bytes,
         };
         match action {
             StallAction::Announce => {

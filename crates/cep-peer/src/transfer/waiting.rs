@@ -127,7 +127,7 @@ impl Waits {
     }
 
     /// Returns whether a stall of `duration` must be announced, and if so counts it as announced.
-    fn take_announcement(&mut self, now: Instant, duration: Duration) -> bool {
+    pub fn take_announcement(&mut self, now: Instant, duration: Duration) -> bool {
         let is_due = duration >= STALL_THRESHOLD
             && (self.announced_at).is_none_or(|time| now >= time + STALL_REPEAT_INTERVAL);
         if is_due {

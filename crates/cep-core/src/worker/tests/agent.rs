@@ -250,6 +250,22 @@ fn task_that_waits_for_its_turn_at_a_receiving_agent_is_not_stalled() {
 }
 
 #[test]
+fn wait_for_other_tasks_of_an_agent_counts_as_time_without_bytes() {
+    let mut scenario = Scenario::new();
+    scenario.worker.delegate_pulls();
+    let stall = scenario.worker.describe_stall();
+    for _ in 0..=STALL_THRESHOLD.as_secs() {
+        let idle_time = Some(Duration::ZERO);
+        (scenario.worker).handle_agent_status(scenario.now, stall.clone(), None, idle_time);
+        scenario.run(Duration::from_secs(1), &serve_all);
+    }
+    assert!(scenario.worker.get_time_without_bytes() >= STALL_THRESHOLD);
+
+    scenario.worker.record_progress(scenario.now);
+    assert_eq!(scenario.worker.get_time_without_bytes(), Duration::ZERO);
+}
+
+#[test]
 fn receiver_of_an_agent_never_waits_for_an_output() {
     let (scenario, _) = create_idle_receiver();
     assert_eq!(scenario.worker.describe_stall().reason, StallReason::Queued);
