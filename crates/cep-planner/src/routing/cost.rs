@@ -18,6 +18,8 @@ const CONNECTION_ROUNDS: f64 = 0.6;
 const RARITY_ROUNDS: f64 = 0.3;
 /// The preference for a whole assignment over a tiny one, and the same in a stretched round.
 const FRAGMENT_ROUNDS: [f64; 2] = [0.5, 4.0];
+/// The backlog from which a holder's duplicates have the full price of its demand.
+const BUSY_BACKLOG_ROUNDS: f64 = 0.5;
 /// The highest price of a path without locations.
 const MAX_PATH_PRICE: f64 = 3.0;
 /// The share of a holder's price that a first copy pays if the flow gives it to another holder.
@@ -188,8 +190,11 @@ impl Step<'_> {
             let share = cells::get_share(cells, copies.whole)
                 + partial_share * get_share(points & copied) / get_share(points);
             if copies.depth == 0 {
+                // An idle holder has no better use for its uplink, whatever its demand.
+                let busy_share = (source.backlog_rounds / BUSY_BACKLOG_ROUNDS).min(1.0);
                 let min_share = UNPLANNED_SHARE * f64::from(cells & source.planned == 0);
-                price += (uplink.price * share.max(min_share)).max(uplink.duplicate_price * share);
+                price += (uplink.price * share.max(min_share))
+                    .max(uplink.duplicate_price * busy_share * share);
                 duplicate_share = share;
             } else {
                 let crossing_price = network.get_crossing_price(source.key, self.router.key);
