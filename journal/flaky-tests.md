@@ -69,3 +69,8 @@ Its siblings have a chaotic start too. The one with a pause of 120 s had 49 to 6
 | `finish_time_ignores_slowest_link.py` | 0.90 to 1.13, and once 0.51 under overload, which was not traced | 0.75 to 1.25 |
 | Two tests of direct reads in `cluster/cache.rs` | They failed once under overload. A referral has 250 ms | 2.5 copies |
 | `test_concurrent_reads_are_merged` | 21 to 394 pulls | 499 |
+
+## A port of an archived cluster was taken
+
+`pinned_copies_are_served_and_drains_continue` failed once on a loaded machine with "Address already in use". It chose ephemeral ports on a random loopback address, and
+closed them before the servers started. Probably another process's listener on all addresses got one meanwhile. The test now takes ports below the ephemeral range.

@@ -49,14 +49,17 @@ fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
 }
 
 /// Moves the cluster to free ports of a random loopback address, so that tests can run concurrently.
+/// The ports are below the ephemeral ones, which any listener on all addresses could take meanwhile.
 fn replace_addresses(directory: &Path) {
     let [second, third, fourth] = [(); 3].map(|()| rand::rng().random_range(1..=254));
     let host = Ipv4Addr::new(127, second, third, fourth);
     let topology = fs::read_to_string(directory.join("topology.toml")).unwrap();
+    let mut free_listeners =
+        (20_000..30_000).filter_map(|port| TcpListener::bind((host, port)).ok());
     let listeners: Vec<_> = topology
         .split('"')
         .filter(|text| text.starts_with("127.") && text.contains(':'))
-        .map(|address| (address, TcpListener::bind((host, 0)).unwrap()))
+        .map(|address| (address, free_listeners.next().unwrap()))
         .collect();
     for path in list_paths(directory).filter(|path| path.extension() == Some("toml".as_ref())) {
         let mut text = fs::read_to_string(&path).unwrap();
