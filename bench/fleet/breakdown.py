@@ -131,8 +131,8 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
             f"{median(end_times_s):.1f}; {median(end_times_s) / max(limits.values()):.2f}"
         ),
         **{
-            f"Hosts with all tasks past `{phase}`, s: 50% / 90% / last": format_percentiles(
-                [max(list_times(host, phase)) for host in hosts], 50, 90, 100
+            f"Hosts with all tasks past `{phase}`, s: 50% / 90% / 99% / last": format_percentiles(
+                [max(list_times(host, phase)) for host in hosts], 50, 90, 99, 100
             )
             for phase in PHASES
         },
@@ -160,9 +160,10 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
             [time_s for host in hosts for time_s in host["reports_s"]], 50, 100
         ),
         "Statuses; without a leader; the slowest, s": (
-            f"{len(statuses)}; {sum(leader is None for _, leader in statuses)};"
-            f" {max((duration_s for duration_s, _ in statuses), default=0)}"
+            f"{len(statuses)}; {sum(leader is None for _, leader, _ in statuses)};"
+            f" {max((duration_s for duration_s, *_ in statuses), default=0)}"
         ),
+        "Most nodes without a session": str(max((len(s[2]) for s in statuses), default=0)),
         "Peak MB of a scheduler; a node; an agent": "; ".join(
             str(max(m["peak_mb"] or 0 for m in group)) for group in (schedulers, holders, hosts)
         ),

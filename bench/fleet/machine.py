@@ -70,11 +70,12 @@ def interrupt_server(machine: Machine, fault_time: float) -> None:
 
 
 def record_statuses(machine: Machine, is_stopped: threading.Event, statuses: list[Any]) -> None:
-    """Append the duration of each `cep status`, and the leader that it names."""
+    """Append the duration of each `cep status`, the leader, and the nodes without a session."""
     while not is_stopped.wait(STATUS_INTERVAL_S):
         call_time = time.monotonic()
-        leader = machine.get_status().get("leader")
-        statuses.append([round(time.monotonic() - call_time, 2), leader])
+        status = machine.get_status()
+        names = [node["name"] for node in status.get("nodes", []) if node["location"] is None]
+        statuses.append([round(time.monotonic() - call_time, 2), status.get("leader"), names])
 
 
 def run_workload(machine: Machine, arguments: argparse.Namespace, barrier: Barrier) -> Record:
