@@ -12,10 +12,11 @@ HOLDER_COUNT, RANGE_BYTES, TASK_COUNT, MAX_SHARE = 4, 640 << 10, 48, 0.8
 
 fleet = Fleet(HOLDER_COUNT, TASK_COUNT * RANGE_BYTES)
 host = fleet.add_host("64mbit")
-# The ranges of one task are in a different order on each holder, so that no order of offsets finishes tasks in turn.
-ranges = [[part * fleet.part_bytes + index * factor % TASK_COUNT * RANGE_BYTES for part, factor in enumerate((1, 47, 13, 29))] for index in range(TASK_COUNT)]
 runs = []
-for index, offsets in enumerate(ranges):
+for index in range(TASK_COUNT):
+    # The tasks are in a different order on each holder, so that no order of offsets finishes them in turn.
+    ranks = [index * factor % TASK_COUNT for factor in (1, 47, 13, 29)]
+    offsets = [part * fleet.part_bytes + rank * RANGE_BYTES for part, rank in enumerate(ranks)]
     expected = b"".join(fleet.data[offset : offset + RANGE_BYTES] for offset in offsets)
     options = [f"--range={offset}:{RANGE_BYTES}" for offset in offsets]
     runs.append(fleet.cluster.start_get("ocean@v1", f"output-{index}", expected, "a", *options, prefix=host.prefix))
