@@ -17,6 +17,10 @@ const QUEUE_TARGET: Duration = Duration::from_millis(42);
 /// neither end can see, such as a switch's in front of a source. See `journal/pull-window.md`.
 const FAST_QUEUE_EXTENSION: Duration = Duration::from_millis(158);
 const FAST_BYTES_PER_S: Range<f64> = 16e6..112e6;
+/// The window also has the bytes of this time at the sustained rate, less that extension. Pulls that wait
+/// at a busy source would otherwise leave the link idle, and the missing deliveries shrink the window
+/// further. See `journal/testbed-regressions.md`.
+const WINDOW_HEADROOM: Duration = Duration::from_millis(28);
 /// The receiver's window before any delivery. Later windows add the recent deliveries.
 const BASE_WINDOW_BYTES: u64 = 40 << 10;
 /// Below this rate a link's queue holds only a few frames. Each response must then fit one jumbo
@@ -102,13 +106,16 @@ impl PullLimits {
     pub fn new(recent_bytes: u64, bytes_per_s: u64, timer_delay: Duration) -> Self {
         let recent_bytes = recent_bytes.min(MAX_WINDOW_BYTES);
         let is_slow = bytes_per_s < SLOW_BYTES_PER_S && recent_bytes < BASE_WINDOW_BYTES;
+        let extension = get_queue_extension(bytes_per_s);
         let (base_bytes, min_pull_bytes) = if is_slow {
             (SLOW_BASE_WINDOW_BYTES, SLOW_PULL_BYTES)
         } else {
-            (BASE_WINDOW_BYTES, MIN_PULL_BYTES)
+            let headroom_s = WINDOW_HEADROOM.saturating_sub(extension).as_secs_f64();
+            let headroom_bytes = (bytes_per_s as f64 * headroom_s) as u64;
+            (BASE_WINDOW_BYTES + headroom_bytes, MIN_PULL_BYTES)
         };
         // A longer target adds pulls, and does not enlarge them.
-        let share = QUEUE_TARGET.div_duration_f64(QUEUE_TARGET + get_queue_extension(bytes_per_s));
+        let share = QUEUE_TARGET.div_duration_f64(QUEUE_TARGET + extension);
         let mut pull_bytes =
             min_pull_bytes.max((recent_bytes as f64 * share) as u64 / PULLS_PER_WINDOW);
         if timer_delay > BUSY_TIMER_DELAY && !is_slow {
@@ -294,6 +301,15 @@ mod tests {
     }
 
     #[test]
+    fn a_gap_in_deliveries_keeps_the_headroom_unless_the_link_is_slow_or_fast() {
+        let get_window_bytes =
+            |bytes_per_s| PullLimits::new(0, bytes_per_s, Duration::ZERO).window_bytes;
+        assert_eq!(get_window_bytes(4_000_000), BASE_WINDOW_BYTES + 112_000);
+        assert_eq!(get_window_bytes(400_000), SLOW_BASE_WINDOW_BYTES);
+        assert_eq!(get_window_bytes(125_000_000), BASE_WINDOW_BYTES);
+    }
+
+    #[test]
     fn a_fast_link_gets_more_pulls_of_the_same_size() {
         let get_limits = |bytes_per_s: u64| {
             let horizon = QUEUE_TARGET + get_queue_extension(bytes_per_s);
@@ -301,7 +317,7 @@ mod tests {
             let limits = PullLimits::new(recent_bytes, bytes_per_s, Duration::ZERO);
             (limits.window_bytes / limits.pull_bytes, limits.pull_bytes)
         };
-        assert_eq!(get_limits(4_000_000), (6, 32 << 10));
+        assert_eq!(get_limits(4_000_000), (9, 32 << 10));
         assert_eq!(get_limits(125_000_000), (23, 1 << 20));
     }
 
