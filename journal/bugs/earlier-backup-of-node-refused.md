@@ -13,6 +13,6 @@
 | Accept another secret while the node is dead | Any host could then take the ID of a stopped node, and lock it out |
 | Exit after storing the new ID | Only a node with a supervisor would return |
 
-**Cost.** The former ID stays in the status as dead until `cep forget-node`. Its open publications must be repeated, and so must a drain that the backup lacks.
+**Cost.** The former ID stays in the status as dead until `cep forget-node`. Its open publications must be repeated. The first version also [lost a drain](new-id-loses-drain.md) that the backup lacked.
 
 **Test.** `upgrade_refuses_earlier_backup_of_node.py`. `shared_node_credential_replaces_other_node.py` took the second node's exit as its evidence, and now checks who has the ID.

@@ -43,18 +43,9 @@ impl NodeRecord {
 pub struct NodeSecrets(BTreeMap<NodeId, SecretHash>);
 
 impl NodeSecrets {
-    /// Refuses a caller whose `secret` is not the one that `node` has registered.
-    pub fn check_secret(&self, node: NodeId, secret: Option<SecretHash>) -> Result<(), CallError> {
-        if self
-            .0
-            .get(&node)
-            .is_none_or(|&expected| secret == Some(expected))
-        {
-            return Ok(());
-        }
-        Err(CallError::SecretMismatch(format!(
-            "node {node} was registered from a data directory with another secret"
-        )))
+    /// Returns whether `node` has registered `secret` or none.
+    pub(crate) fn accepts_secret(&self, node: NodeId, secret: Option<SecretHash>) -> bool {
+        (self.0.get(&node)).is_none_or(|&expected| secret == Some(expected))
     }
 
     pub(crate) fn set_secret(&mut self, node: NodeId, secret: Option<SecretHash>) {

@@ -6,10 +6,11 @@ mod format_3;
 mod format_4;
 mod format_5;
 
-use cep_layout::{PeerId, VersionInfo};
+use cep_layout::{NodeId, PeerId, VersionInfo};
 use cep_messages::access::GrantRevision;
 use cep_messages::catalog::{CatalogCommand, CatalogReply};
 use cep_messages::log::{Applied, Change, Command, CommandResult, RequestCommand, UnixSeconds};
+use cep_messages::node_secret::SecretHash;
 use cep_messages::revocation::{MAX_REVOKED_NAME_COUNT, Revocations};
 use cep_messages::session::CallError;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,22 @@ pub struct ClusterState {
 }
 
 impl ClusterState {
+    /// Refuses a caller whose `secret` is not the one that `node` has registered.
+    pub fn check_node_secret(
+        &self,
+        node: NodeId,
+        secret: Option<SecretHash>,
+    ) -> Result<(), CallError> {
+        if self.node_secrets.accepts_secret(node, secret) {
+            return Ok(());
+        }
+        let policy = self.copy_policy.get_node_policy(&self.catalog, node);
+        Err(CallError::SecretMismatch(
+            format!("node {node} was registered from a data directory with another secret"),
+            policy.drain.map(Box::new),
+        ))
+    }
+
     /// Applies the entry at `log_index`. The result depends only on the state and the arguments.
     pub fn apply(&mut self, log_index: u64, command: Command) -> CommandResult {
         let is_format_5 = matches!(command, Command::AuthoredV5 { .. });
@@ -83,7 +100,7 @@ impl ClusterState {
                 if let Some(record) = self.nodes.get(node) {
                     record.check_owner(node, &owner)?;
                 }
-                self.node_secrets.check_secret(node, secret)?;
+                self.check_node_secret(node, secret)?;
                 let peer =
                     (self.nodes).register(PeerId(log_index), owner, instance, registration)?;
                 self.node_secrets.set_secret(node, secret);

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::copy_policy::StoredDrain;
+
 /// Why a call or a log command failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CallError {
@@ -26,9 +28,10 @@ pub enum CallError {
     /// A special case of `NotFound`: the name was sealed and then removed.
     #[error("{0}")]
     VersionRemoved(String),
-    /// A special case of `Denied`: another data directory has registered the caller's node ID.
+    /// A special case of `Denied`: another data directory has registered the caller's node ID. It has the
+    /// drain of that ID, which the caller keeps under its new one.
     #[error("permission denied: {0}")]
-    SecretMismatch(String),
+    SecretMismatch(String, Option<Box<StoredDrain>>),
 }
 
 impl CallError {

@@ -181,6 +181,9 @@ async fn serve_store(
         error = run_sessions => error,
     };
     if error.is_secret_mismatch {
+        if let Some(drain) = &error.drain {
+            tasks.store_drain(**drain).await?;
+        }
         let new_node = NodeId(rand::random());
         directory.write_identity(NodeIdentity {
             node: new_node,

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use cep_layout::VersionName;
+use cep_messages::copy_policy::StoredDrain;
 use cep_store::holder::HolderError;
 use cep_store::worker::{StoreError, StoreErrorKind};
 
@@ -37,6 +38,8 @@ pub struct Error {
     pub is_version_removed: bool,
     /// Whether another data directory has registered the ID of the calling node.
     pub is_secret_mismatch: bool,
+    /// With `is_secret_mismatch`, the drain of that ID.
+    pub drain: Option<Box<StoredDrain>>,
     /// Typed details of a crate above this one. `message` already describes them.
     pub details: Option<Arc<dyn StandardError + Send + Sync>>,
 }
@@ -50,6 +53,7 @@ impl Error {
             absent_path: None,
             is_version_removed: false,
             is_secret_mismatch: false,
+            drain: None,
             details: None,
         }
     }

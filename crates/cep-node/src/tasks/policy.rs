@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use cep_messages::copy_policy::{NodePolicy, StoredDrain};
 use cep_session::Error;
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +43,15 @@ impl TaskRunner {
                 Err(error) => tracing::warn!("cannot store the drain or the targets: {error}"),
             }
         }
+    }
+
+    /// Durably adds the `drain` of the node's ID to the stored policy, before the node takes a new ID.
+    pub(crate) async fn store_drain(&self, drain: StoredDrain) -> Result<(), Error> {
+        self.write(move |writer| {
+            let (drain, policy) = (Some(drain), writer.read_policy()?);
+            writer.write_policy(NodePolicy { drain, ..policy })
+        })
+        .await
     }
 
     pub(super) fn is_draining(&self) -> bool {

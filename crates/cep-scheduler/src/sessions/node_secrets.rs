@@ -29,7 +29,7 @@ impl Client {
         if let Some(record) = state.nodes.get(node) {
             record.check_owner(node, &self.identity.name)?;
         }
-        (state.node_secrets).check_secret(node, self.node_secret.get().copied())
+        state.check_node_secret(node, self.node_secret.get().copied())
     }
 }
 

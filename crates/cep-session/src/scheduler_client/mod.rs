@@ -392,7 +392,7 @@ impl From<CallError> for Error {
     fn from(error: CallError) -> Self {
         let kind = match error {
             CallError::Invalid(_) => ErrorKind::Invalid,
-            CallError::Denied(_) | CallError::SecretMismatch(_) | CallError::Failed(_) => {
+            CallError::Denied(_) | CallError::SecretMismatch(..) | CallError::Failed(_) => {
                 ErrorKind::Other
             }
             CallError::NotFound(_) | CallError::VersionRemoved(_) => ErrorKind::NotFound,
@@ -400,9 +400,13 @@ impl From<CallError> for Error {
             CallError::Retry(_) => ErrorKind::Retry,
         };
         let is_version_removed = matches!(error, CallError::VersionRemoved(_));
-        let is_secret_mismatch = matches!(error, CallError::SecretMismatch(_));
+        let (is_secret_mismatch, drain) = match &error {
+            CallError::SecretMismatch(_, drain) => (true, drain.clone()),
+            _ => (false, None),
+        };
         let mut error = Self::new(kind, error);
         error.is_secret_mismatch = is_secret_mismatch;
+        error.drain = drain;
         error.is_version_removed = is_version_removed;
         error
     }
