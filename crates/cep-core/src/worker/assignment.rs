@@ -61,6 +61,11 @@ impl AssignedSource {
         self.shortfalls.entry(cause).or_default().extend(ranges);
     }
 
+    /// Returns whether it has failed, or has lacked positions that it may get later.
+    pub fn has_shortfall(&self) -> bool {
+        (self.shortfalls.keys()).any(|&cause| cause != ShortfallCause::Exhausted)
+    }
+
     pub fn add_failure(&mut self, positions: &RangeSet) {
         self.add_shortfall(ShortfallCause::Failed, positions);
     }

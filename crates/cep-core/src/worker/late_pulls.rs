@@ -5,6 +5,7 @@
 //! gets no pull while it has a late one, so slowness repeats at most one window per source.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use cep_layout::RangeSet;
 use cep_messages::dispatch::ShortfallCause;
@@ -12,7 +13,48 @@ use cep_messages::dispatch::ShortfallCause;
 use super::assignment::AssignedSource;
 use super::{Action, OutstandingPull, Worker};
 
+/// A second source takes over a pull only after this many times its duration at the receiver's peak
+/// rate. Repeated bytes then cost little, also where all sources are slow.
+const TAKEOVER_DURATION_FACTOR: f64 = 16.0;
+
 impl Worker {
+    /// Makes each overdue pull late for whose leaves the leader has since assigned another source, and
+    /// passes them to that. It applies only while no other pull occupies the link.
+    pub(super) fn take_over_overdue_pulls(&mut self, now: Duration) {
+        let (min_age, rate) = (self.window.get_overdue_age(), self.get_download_rate());
+        let is_overdue = |pull: &OutstandingPull| {
+            let age = now.saturating_sub(pull.sent_at);
+            age >= min_age
+                && age.as_secs_f64() * rate as f64
+                    >= TAKEOVER_DURATION_FACTOR * pull.byte_count as f64
+        };
+        if (self.pulls.values())
+            .any(|pull| pull.is_accepted || !pull.is_deferred && !is_overdue(pull))
+        {
+            return;
+        }
+        for id in self.select_pulls(is_overdue) {
+            let pull = &self.pulls[&id];
+            let positions = pull.collect_positions();
+            let successor = self.assignments.iter().find(|(key, assignment)| {
+                let source = &assignment.sources[0];
+                key.1 > pull.assignment.1
+                    && assignment.message.is_some()
+                    && assignment.pull_count == 0
+                    // A partial relay would supersede the pull, and pass its rest back to the same source.
+ && (assignment.sources.iter()).all(|other| other.address != pull.address)
+                    && !source.has_shortfall()
+                    && !self.has_late_pull(source.address, source.node.is_some())
+                    && positions.subtract(&assignment.positions).is_empty()
+            });
+            if let Some((&key, _)) = successor {
+                self.release_pull(id, |_, _| {});
+                let assignment = self.assignments.get_mut(&key).expect("it was found");
+                assignment.sources[0].pending.extend(positions.iter());
+            }
+        }
+    }
+
     /// Returns whether the driver may store the response to pull `id`. If so, it must then call
     /// [`Worker::handle_delivery`], or fail the connection.
     pub fn accept_response(&mut self, id: u64) -> bool {

@@ -146,6 +146,7 @@ impl Worker {
                 Silence::Slow => self.release_source(address),
             }
         }
+        self.take_over_overdue_pulls(now);
         // Pulls may have become overdue, which frees window.
         self.may_pull |= !self.assignments.is_empty();
     }

@@ -243,7 +243,7 @@ pub fn get_sharing_divisor(state: &State, key: PeerKey) -> f64 {
 }
 
 /// Returns a second route for the assignment at `position` of `key`, if its sources delay it. The
-/// receiver pulls each block from whichever source is free, so no byte is sent twice.
+/// receiver pulls each block from whichever source is free, and repeats only overdue pulls.
 pub fn search_second_source(state: &State, key: PeerKey, position: usize) -> Option<Option<Draft>> {
     let (account, round_s) = (&state.assignments[key], state.get_time_scale(key).round_s);
     let assignment = &account.assignments[position];

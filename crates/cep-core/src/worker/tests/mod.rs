@@ -109,6 +109,33 @@ fn slow_source_is_reported_and_its_leaves_can_be_reassigned() {
 }
 
 #[test]
+fn second_source_takes_over_overdue_pulls_only_at_a_receiver_with_a_higher_rate() {
+    let is_taken_over = |has_rate: bool| {
+        let mut scenario = Scenario::new();
+        // Source 2 answers probes, and no pull.
+        let serve_others =
+            |source, _: &ClaimedBlock| (source != 2).then_some(BlockOutcome::Complete);
+        if has_rate {
+            for (sequence, cells) in [(1, 0..1), (2, 1..60)] {
+                scenario.assign(sequence, cells, &[3]);
+                scenario.run(Duration::from_millis(300), &serve_others);
+            }
+        }
+        scenario.assign(3, 60..65, &[2]);
+        scenario.run(Duration::from_secs(2), &serve_others);
+        let pull_count = count_pulls(&scenario, 3);
+        scenario.assign(4, 60..65, &[3]);
+        scenario.run(Duration::from_secs(1), &serve_others);
+        if has_rate {
+            scenario.assert_complete();
+            assert_eq!(scenario.list_shortfall_causes(), []);
+        }
+        count_pulls(&scenario, 3) > pull_count
+    };
+    assert_eq!([true, false].map(is_taken_over), [true, false]);
+}
+
+#[test]
 fn slow_sources_complete_a_request_that_alternates_between_them() {
     for delay_ms in [2000, 3000, 4500, 7000, 40_000] {
         let mut scenario = Scenario::new();
