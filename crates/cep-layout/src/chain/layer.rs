@@ -6,6 +6,9 @@ use std::sync::Arc;
 use super::file_map::FileMap;
 use crate::{CellGrid, CellId, FileId, Manifest, RangeSet, SegmentId};
 
+/// The position of a layer in its chain. The root has 0.
+pub type LayerIndex = usize;
+
 #[derive(Clone, Debug)]
 pub(super) struct Layer {
     pub(super) manifest: Arc<Manifest>,

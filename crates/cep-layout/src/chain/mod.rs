@@ -16,6 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use file_map::{FileMap, FileMapBuilder, add_sums};
+pub use layer::LayerIndex;
 pub use view::ChainView;
 
 use crate::error::check_limit;
@@ -30,9 +31,6 @@ use layer::{CellNumbering, Layer};
 const MAX_CELL_COUNT: u64 = 1 << 21;
 /// The number of cells that they span afterwards, at most.
 const RESCALED_CELL_COUNT: u64 = 1 << 18;
-
-/// The position of a layer in its chain. The root has 0.
-pub type LayerIndex = usize;
 
 /// The layers of a chain, and the version that each has completed.
 #[derive(Clone, Debug)]

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::layer::{CellNumbering, Layer};
-use super::{FileMap, LayerIndex};
+use super::FileMap;
+use super::layer::{CellNumbering, Layer, LayerIndex};
 use crate::error::check_limit;
 use crate::manifest::{DigestBuilder, RECORD_OVERHEAD_BYTES, estimate_record_bytes};
 use crate::{

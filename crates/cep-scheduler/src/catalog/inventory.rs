@@ -1,6 +1,7 @@
 //! The first step of a seal: which publications it includes, and their parts.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 
 use cep_core::catalog::{Inventory, NodeRuns, OpenVersion, SealError};
 use cep_layout::{NodeId, RangeSet, SegmentId, VersionId, VersionName};
@@ -11,13 +12,16 @@ use cep_messages::session::CallError;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::seal::describe_failure;
 use super::{CatalogService, TaskError};
 
 /// The limit of the running tasks of [`CatalogService::check_spared_segments`].
 const CONCURRENT_CHECK_COUNT: usize = 64;
 
 pub(super) type PublicationStates = BTreeMap<PublicationId, PublicationState>;
+
+pub(super) fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {
+    CallError::Invalid(format!("cannot seal {name}, which stays open: {cause}"))
+}
 
 impl CatalogService {
     /// Returns the parts and the states of the confirmed publications, unless the version may lack some.

@@ -4,7 +4,6 @@
 //! the manifest to the log and commits its digest. Nothing is visible before that commit, so after a
 //! leader change the caller simply repeats the call.
 
-use std::fmt::Display;
 use std::sync::Arc;
 
 use cep_core::catalog::{
@@ -22,7 +21,7 @@ use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc;
 
-use super::inventory::PublicationStates;
+use super::inventory::{PublicationStates, describe_failure};
 use super::{CatalogService, TaskError};
 
 /// A task for roots ends with the extent that exceeds this size.
@@ -300,10 +299,6 @@ fn prepare_child(
     }
     SealError::check_totals(seal.file_count.into(), seal.byte_count, options)?;
     Ok(seal)
-}
-
-pub(super) fn describe_failure(name: &VersionName, cause: impl Display) -> CallError {
-    CallError::Invalid(format!("cannot seal {name}, which stays open: {cause}"))
 }
 
 /// Encodes `content` in chunks, only slightly ahead of their consumer.
