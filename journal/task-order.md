@@ -1,5 +1,7 @@
 # The order of an agent's tasks
 
+**The window that this entry describes was [removed](#why-the-window-was-removed),** and is `experiments/task-window.patch`. The limit of a backlog and the bound on a task's silence remain.
+
 ## Problem
 
 With 320 tasks on each of 400 hosts, the median task had no byte for 29 s, and nearly all ended together. A receiver pulled the union of its tasks in
@@ -39,14 +41,14 @@ rose from 24,000 to 65,000. They now never wait, and do not hold up the window. 
 | The window doubles each second (measured apart, against 43.4 and 50.2) | 43.1; 34.3 | 47.4; 38.8 | Not measured |
 | Nothing changes | 38.3; 28.4 | 42.4; 25.3 | **46.6**; 22.5 |
 | Each holder also has 3% of its cells open | 37.9; 28.4 | 42.5; 27.5 | Not measured |
-| Each holder also has an eighth open. **Chosen** | 40.8; 30.3 | 40.6; 30.0 | 33.2; 14.4 |
+| Each holder also has an eighth open. **The patch** | 40.8; 30.3 | 40.6; 30.0 | 33.2; 14.4 |
 
 The makespan probably falls because the hot cells are a larger part of what the planner can choose, and so come earlier. The window that doubles ran on 500 real machines, where it
 hardly ordered the tasks: 242 of 320 were still running at 26 s. The minimum of 8 tasks was added after these runs.
 
 ## Costs
 
-The chosen window against none, with a free leader:
+That window against none, with a free leader:
 
 | Workload | Makespan, s | Median task, s |
 |---|---|---|
@@ -66,6 +68,18 @@ The planner makes about 50% more assignments.
 
 `bench/one_host.py` gave no usable times there: `together` took 2.7 to 11.3 s without the window, and 5.7 to 11.6 s with it.
 
+## Why the window was removed
+
+A model tester found two regressions with real processes, which none of the workloads above had shown.
+
+| Case | Without the window | With it | Cause |
+|---|---|---|---|
+| The first 16 of 48 tasks need a holder whose link has 100 kbit/s | The other 32 end in 9 to 13 s | 15 are incomplete after 45 s | The delay is on the path and the holder has pending pulls, so the receiver does not count as limited by sources |
+| 6 hosts need the same 192 MiB, as tasks in different orders, with caches of 32 MiB | 1.03 copies, 26 s | 1.8 copies, 45 s | Each host opens other cells, and evicts them before the others open them |
+
+The first has a likely fix. The second follows from any order that a host chooses by itself: an agent cannot see that other hosts need its bytes. An order must come from the planner.
+The removal gives up the window's gain in the model, 5 to 19% of the makespan, which was never confirmed on real machines.
+
 ## Tasks that wait for their turn
 
 On the 500 machines, 2,891 tasks had neither a byte nor an event for over 30 s. The bytes of a group's other tasks counted as a task's progress, also for its `stalled` event.
@@ -82,5 +96,5 @@ That bounds the wait for a byte, and does not make the task end sooner. With 48 
 
 ## Tests
 
-`worker::task_window`, `backlog_limit_falls_to_the_share_as_other_tasks_fall_behind`, `wait_for_other_tasks_of_an_agent_counts_as_time_without_bytes`,
-`progress/tasks_of_agent_all_finish_last.py` (half of the tasks are complete at 53 to 60% of the bytes, against 86% before) and `progress/agent_starves_task_until_stall_timeout.py`.
+`backlog_limit_falls_to_the_share_as_other_tasks_fall_behind`, `wait_for_other_tasks_of_an_agent_counts_as_time_without_bytes`, and in `progress/`: `agent_starves_task_until_stall_timeout.py`,
+`slow_holder_blocks_later_tasks_of_agent.py` and `order_of_tasks_multiplies_hot_copies.py`. The patch has the window's own tests.

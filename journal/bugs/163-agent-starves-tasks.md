@@ -14,7 +14,7 @@
 
 Two receivers of a host still pull a byte once, unless both have it in flight at the same time: each learns of the other's blocks from the cache.
 
-**The order of tasks** came later: [the downloads of a group finish in turn](../task-order.md). The last of many equal tasks still gets its first byte late.
+**The order of tasks** was [built, and removed again](../task-order.md). So equal tasks of one group can still get most of their bytes late.
 
-**Tests.** `progress/tasks_of_agent_all_finish_last.py`, `progress/agent_starves_task_until_stall_timeout.py`, `progress/small_task_waits_for_large_task_of_its_agent.py`,
+**Tests.** `progress/agent_starves_task_until_stall_timeout.py`, `progress/small_task_waits_for_large_task_of_its_agent.py`,
 `progress/stream_through_agent_stalls_while_source_sends.py`, `task_that_waits_for_its_turn_at_a_receiving_agent_is_not_stalled`.

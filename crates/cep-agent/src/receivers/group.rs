@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use cep_core::monitor::CHECK_INTERVAL;
-use cep_core::worker::{Demand, TaskWindow, WindowTask, Worker};
+use cep_core::worker::{Demand, Worker};
 use cep_layout::RangeSet;
 use cep_messages::session::{AgentRegistration, Registration};
 use cep_messages::share::Share;
@@ -21,7 +21,6 @@ use super::Upstream;
 use super::layouts::Footprint;
 use super::store::{CacheEvent, CacheStore};
 use crate::host::{Group, GroupStatus, Host, Subscription};
-use crate::subscription::TaskDemand;
 
 /// The shortest interval between two updates of the demand, and its ratio to the time of one.
 const MIN_DEMAND_INTERVAL: Duration = Duration::from_millis(2);
@@ -166,7 +165,6 @@ struct GroupReceiver {
     is_active: bool,
     /// The positions that were deferred at the last update.
     deferred: RangeSet,
-    window: TaskWindow,
 }
 
 impl GroupReceiver {
@@ -224,14 +222,7 @@ impl GroupReceiver {
             ),
             form: OutputForm::Packed,
         };
-        let mut downloads = Vec::from_iter(tasks.iter().filter(|task| task.takes_turns()));
-        downloads.sort_by_key(|task| task.started_at);
-        let downloads = Vec::from_iter(downloads.into_iter().map(|task| WindowTask {
-            requested_bytes: task.layout.requested_bytes(),
-            cells: &task.cells,
-        }));
         let mut receiver = Self {
-            window: TaskWindow::new(layout, &downloads),
             attachment: Attachment::new(
                 upstream.client.clone(),
                 registration,
@@ -334,7 +325,8 @@ impl GroupReceiver {
         let are_streams = demands.iter().all(|demand| demand.is_stream);
         // While all outputs are behind, the assignments wait, as those of a worker with a slow disk do.
         if free_bytes > 0 || are_streams {
-            self.deferred = needed.subtract(&self.select_open_positions(&tasks, &demands));
+            self.deferred =
+                needed.subtract(&demands.iter().flat_map(|demand| &demand.open).collect());
         }
         let receiver_count = self
             .host
@@ -364,19 +356,6 @@ impl GroupReceiver {
             });
             (self.group.is_intact).fetch_and(worker.is_cached_or_missing(), Ordering::Relaxed);
         });
-    }
-
-    /// Returns the positions that may be pulled now. `demands` are those of `tasks`.
-    fn select_open_positions(
-        &mut self,
-        tasks: &[Arc<Subscription>],
-        demands: &[TaskDemand],
-    ) -> RangeSet {
-        let open = demands.iter().flat_map(|demand| &demand.open).collect();
-        let open = (self.attachment.receiver)
-            .inspect(|worker| self.window.select_open_positions(worker, open));
-        let exempt = (tasks.iter().zip(demands)).filter(|(task, _)| !task.takes_turns());
-        open.union(&exempt.flat_map(|(_, demand)| &demand.open).collect())
     }
 
     fn set_active(&mut self, is_active: bool) {

@@ -4,8 +4,8 @@
 //! a byte is pulled once. Similar tasks that start together share one because the leader's work, and the
 //! number of connections, grow with the receivers.
 //!
-//! A receiver pulls for its downloads in turn, so the last waits for most of the union. A task therefore
-//! shares none with much larger or much later work; see [`can_share_receiver`].
+//! A receiver pulls its union in no order of tasks, so each may wait for all of it. A task therefore shares
+//! none with much larger or much later work; see [`can_share_receiver`].
 //!
 //! The first task of a group does not wait. A later one joins if the receiver covers it, and otherwise the
 //! group is replaced. That loses its assignments, so each replacement collects tasks for twice as long as

@@ -187,12 +187,6 @@ impl Subscription {
         self.state.lock().stream.is_some()
     }
 
-    /// Returns whether its bytes wait for those of earlier tasks. A stream has a window of its own, and a
-    /// task with a download limit could not make up for a wait.
-    pub fn takes_turns(&self) -> bool {
-        !self.is_stream() && self.download_limit.is_none()
-    }
-
     /// Returns whether it only watches for losses, and takes no byte.
     pub fn is_monitor(&self) -> bool {
         (self.state.lock().stream.as_ref()).is_some_and(|stream| stream.window_bytes == 0)

@@ -10,8 +10,6 @@ use crate::counter_history::CounterHistory;
 
 /// The path limits the rate if pulls spend this many times as long on it as in their sources.
 const PATH_DELAY_FACTOR: u32 = 2;
-/// A shorter time in a source is that of the read, and shows no queue.
-const MIN_SOURCE_QUEUE_DELAY: Duration = Duration::from_millis(10);
 
 pub(super) struct DownloadReporter {
     received_bytes: CounterHistory,
@@ -40,11 +38,6 @@ impl DownloadReporter {
     pub fn record_delays(&mut self, round_trip: Duration, source_wait: Duration) {
         self.round_trip = (self.round_trip * 7 + round_trip) / 8;
         self.source_wait = (self.source_wait * 7 + source_wait) / 8;
-    }
-
-    /// Returns whether pulls wait in their sources, and for longer than they spend outside them.
-    pub fn is_source_limited(&self) -> bool {
-        self.source_wait > self.round_trip.max(MIN_SOURCE_QUEUE_DELAY)
     }
 
     pub fn handle_attached(&mut self) {

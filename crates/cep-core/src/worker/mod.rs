@@ -26,7 +26,6 @@ mod stream;
 mod stream_window;
 mod supervision;
 mod task_backlog;
-mod task_window;
 #[cfg(test)]
 mod tests;
 mod throttling;
@@ -60,7 +59,6 @@ use sources::Sources;
 pub use stall::{STALL_THRESHOLD, Stall, StallReason};
 pub use stream::MIN_WINDOW_BYTES;
 pub use task_backlog::{MIN_SHARE_BYTES, compute_backlog_limit, compute_backlog_share};
-pub use task_window::{TaskWindow, WindowTask};
 pub use unavailable::UnavailableExtent;
 pub use window::{DeliveryWindow, PullLimits, RateMeter};
 pub use window_tracker::WindowTracker;

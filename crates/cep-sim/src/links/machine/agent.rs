@@ -4,9 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cep_core::monitor::CHECK_INTERVAL;
-use cep_core::worker::{
-    Demand, TaskWindow, WindowTask, Worker, compute_backlog_limit, compute_backlog_share,
-};
+use cep_core::worker::{Demand, Worker, compute_backlog_limit, compute_backlog_share};
 use cep_layout::{RangeSet, SegmentId};
 use cep_messages::pull::{Absence, BlockOutcome, BlockRequest};
 use cep_proof::get_leaf_bytes;
@@ -58,18 +56,6 @@ impl<'a> Simulation<'a> {
         }
         self.hosts[host].group.deferred = RangeSet::new();
         self.subscribe_tasks(host);
-        let group = &mut self.hosts[host].group;
-        let tasks = (group.tasks.iter()).map(|&task| &self.machines[index].tasks[task]);
-        let tasks =
-            Vec::from_iter(
-                tasks
-                    .filter(|task| !task.missing.is_empty())
-                    .map(|task| WindowTask {
-                        requested_bytes: task.positions.layout().requested_bytes(),
-                        cells: &task.cells,
-                    }),
-            );
-        group.window = TaskWindow::new(&self.peers[peer].get_receiver().layout, &tasks);
         self.update_demand(host);
         self.handle_agent_tick(peer);
     }
@@ -127,7 +113,6 @@ impl<'a> Simulation<'a> {
             self.get_machine_options().cache_bytes,
             machine.active_task_count,
         );
-        let peer = &mut self.peers[self.hosts[host].get_process()];
         let group = &mut self.hosts[host].group;
         (group.is_stale, group.updated_at) = (false, self.queue.now());
         let tasks = group.tasks.iter().map(|&task| &machine.tasks[task]);
@@ -138,13 +123,11 @@ impl<'a> Simulation<'a> {
         };
         let (open, saturated) = (unite(false), unite(true));
         let free_bytes = share * tasks.iter().filter(|task| !task.is_saturated).count() as u64;
-        let needed = open.union(&saturated);
-        if peer.is_alive && (free_bytes > 0 || tasks.is_empty()) {
-            let worker = &peer.get_receiver().worker;
-            group.deferred = needed.subtract(&group.window.select_open_positions(worker, open));
+        if free_bytes > 0 || tasks.is_empty() {
+            group.deferred = saturated.subtract(&open);
         }
         let demand = Demand {
-            needed,
+            needed: open.union(&saturated),
             deferred: group.deferred.clone(),
             ..Demand::default()
         };

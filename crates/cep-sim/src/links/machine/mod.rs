@@ -117,6 +117,5 @@ pub(super) struct Group {
     is_stale: bool,
     updated_at: Duration,
     deferred: cep_layout::RangeSet,
-    window: cep_core::worker::TaskWindow,
     has_send_job: bool,
 }

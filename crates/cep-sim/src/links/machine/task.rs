@@ -28,7 +28,6 @@ struct Entry {
 pub(super) struct Task {
     pub host: HostIndex,
     pub positions: Positions,
-    pub cells: RangeSet,
     /// The positions that it has yet to take. They may include unselected ones.
     pub missing: PositionSet,
     entries: VecDeque<Entry>,
@@ -50,7 +49,6 @@ impl Task {
             host,
             missing: positions.expand_cells(&cells).iter().collect(),
             positions,
-            cells,
             entries: VecDeque::new(),
             backlog_bytes: 0,
             remaining_bytes,
