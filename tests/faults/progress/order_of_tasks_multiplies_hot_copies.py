@@ -34,7 +34,7 @@ for host in hosts:
     command = [*host.prefix, BINARY, "agent", "--cache-memory", get_parameter("CACHE", "32MiB"), "--config", cluster.config]
     cluster.commands[host.address] = [str(x) for x in command]
     cluster.start_server(host.address)
-    wait_until(lambda: "cep-agent/" in Path(f"/proc/{host.process.pid}/net/unix").read_text(), "agent")
+    wait_until(lambda host=host: "cep-agent/" in Path(f"/proc/{host.process.pid}/net/unix").read_text(), "agent")
 generator, runs = random.Random(get_parameter("SEED", 2)), []
 orders = [range(TASK_COUNT) if IS_CONTROL else generator.sample(range(TASK_COUNT), TASK_COUNT) for _ in hosts]
 for indexes in zip(*orders, strict=True):
