@@ -78,6 +78,7 @@ A model tester found two regressions with real processes, which none of the work
 | 6 hosts need the same 192 MiB, as tasks in different orders, with caches of 32 MiB | 1.03 copies, 26 s | 1.8 copies, 45 s | Each host opens other cells, and evicts them before the others open them |
 
 The first has a likely fix. The second follows from any order that a host chooses by itself: an agent cannot see that other hosts need its bytes. An order must come from the planner.
+**The first case also fails at times without the window:** in 3 of 11 runs, and in 1 of 8 on 6d895e40. That cause is unknown. The slow holder's assignments may use up the receiver's budget.
 The removal gives up the window's gain in the model, 5 to 19% of the makespan, which was never confirmed on real machines.
 
 ## Tasks that wait for their turn
