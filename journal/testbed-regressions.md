@@ -77,7 +77,7 @@ Real processes, scale `small`, alternately with 9f269689, seeds 9201 to 9203, th
 
 | Workload | Ratio: 9f269689 | Now | Median of the mean waits, s: 9f269689; now | Median CPU s/GB: 9f269689; now |
 |---|---|---|---|---|
-| `mixed` | 1.268, 1.231, 1.207 | 1.233, 1.193, not recorded | 12.3; 12.2 | 27.9; 27.9 |
+| `mixed` | 1.268, 1.231, 1.207 | 1.233, 1.193, 1.177 (b) | 12.3; 12.2 | 27.9; 27.4 |
 | `basins` | 1.270, 1.280, 1.339 | 1.197, 1.228, 1.235 | 12.4; 11.6 | 47.2; 42.4 |
 | `hotspot` | 1.134, 1.149, 1.124 | 1.096, 1.085, 1.079 | 13.6; 13.2 | 21.1; 21.3 |
 | `failover` | 1.358, 1.327, 1.333 | 1.322, 1.271, 1.302 | 12.9; 12.7 | 27.2; 27.8 |
@@ -85,7 +85,18 @@ Real processes, scale `small`, alternately with 9f269689, seeds 9201 to 9203, th
 | `weak-uplink` | 1.128, 1.126, 1.138 | 1.118, 1.116, 1.113 | 19.1; 19.0 | 25.0; 24.7 |
 | `staggered` | 1.033, 1.024, 1.036 | 1.020, 1.016, 1.029 | 11.9; 11.9 | 26.4; 25.1 |
 
+(b) The output of that run was cut off, so it was repeated on 7d01138d. That later commit took 1.228, 1.089 and 1.322 for `basins`, `hotspot` and `failover` with seed 9203.
+
 `basins` meets its target. `hotspot` misses 1.08 by 0.005, and `failover` misses 1.28 by 0.02. d4e35c2 took 1.285, 1.291 and 1.301 on three other seeds of `failover`.
+
+Scale `hosts`, in the same way, with commit 7d01138d. **Its agents had a window of tasks, which was removed afterwards.** That window probably causes most of the shorter waits; the code without it was not measured.
+
+| Workload | Over the floor: 9f269689 | 7d01138d | Median of the mean waits, s | Median CPU s/GB |
+|---|---|---|---|---|
+| `mixed` | 1.147, 1.148, 1.121 | 1.059, 1.081, 1.058 | 18.8; 13.8 | 18.0; 17.5 |
+| `basins` | 1.183, 1.105, 1.169 | 1.088, 1.072, 1.108 | 21.7; 19.9 | 30.5; 28.0 |
+| `hotspot` | 1.317, 1.308, 1.289 | 1.170, 1.151, 1.151 | 10.2; 9.7 | 21.1; 22.4 |
+| `agent-kills` | 1.133, 1.153, 1.127 | 1.087, 1.086, 1.073 | 18.8; 14.4 | 21.2; 20.0 |
 
 `bench/python/fairness.py`, with `cep get` and without faults; all six runs at the same time. p99 in seconds:
 
