@@ -9,6 +9,9 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 ## Measurements
 
 - [Where the time of the main job goes](time-breakdown.md)
+- [The main job with 128,000 real tasks](full-size.md)
+- [A model of that job on one machine](full-size-model.md)
+- [The regressions of the testbed](testbed-regressions.md)
 - [The targets, and their results](targets.md)
 - [The baseline](baseline.md)
 - [From 15 to 1,000 machines](real-machines.md)
@@ -26,6 +29,10 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [One cost model for the planner](cost-model.md)
 - [The model of link rates](link-model.md)
 - [Planning for hosts that unite 128 tasks](planner-effort.md)
+- [Who sends what with 400 hosts](hot-holders.md)
+- [Reports as differences](report-differences.md)
+- [Searches on several threads](parallel-searches.md)
+- [A second source takes over overdue pulls](overdue-pulls.md)
 - [The slowest seeds of the families](schedule-tails.md)
 - [Stages on workers, for selections that overlap in part](union-stages.md)
 - [The cache on idle nodes](cache.md)
@@ -55,6 +62,9 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 
 - [The host agent](host-agent.md)
 - [A task takes over its agent's evidence](agent-handover.md)
+- [The simultaneous start of 128,000 tasks](simultaneous-start.md)
+- [The order of an agent's tasks](task-order.md)
+- [Small reads under load](small-reads-under-load.md)
 - [The CPU time of a host with 128 tasks](host-cpu.md)
 - [The mount and the gateway](mount-and-gateway.md)
 - [The mount waits for lost bytes](mount-waits.md)
@@ -160,3 +170,4 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [Review of volatile storage, ranks, users' files and the status (90, 91, 93, 99 to 101, 104, W7, W8, W15)](review-storage-and-status.md)
 - [Review of `NAME@latest`, `--update`, `--appendable` and datasets of many files](review-update.md)
 - [Review of versions with a parent](review-versions.md)
+- [Review of the tests that changed during the work on speed](review-of-speed-tests.md)

@@ -78,7 +78,7 @@ A model tester found two regressions with real processes, which none of the work
 | 6 hosts need the same 192 MiB, as tasks in different orders, with caches of 32 MiB | 1.03 copies, 26 s | 1.8 copies, 45 s | Each host opens other cells, and evicts them before the others open them |
 
 The first has a likely fix. The second follows from any order that a host chooses by itself: an agent cannot see that other hosts need its bytes. An order must come from the planner.
-**The first case also fails at times without the window:** in 3 of 11 runs, and in 1 of 8 on 6d895e40. That cause is unknown. The slow holder's assignments may use up the receiver's budget.
+**The first case also fails at times without the window:** in 3 of 11 runs, and in 1 of 8 on 6d895e40. That is [an older bug](bugs/slow-holder-keeps-receiver-from-idle-holder.md).
 The removal gives up the window's gain in the model, 5 to 19% of the makespan, which was never confirmed on real machines.
 
 ## Tasks that wait for their turn
@@ -97,5 +97,5 @@ That bounds the wait for a byte, and does not make the task end sooner. With 48 
 
 ## Tests
 
-`backlog_limit_falls_to_the_share_as_other_tasks_fall_behind`, `wait_for_other_tasks_of_an_agent_counts_as_time_without_bytes`, and in `progress/`: `agent_starves_task_until_stall_timeout.py`,
-`slow_holder_blocks_later_tasks_of_agent.py` and `order_of_tasks_multiplies_hot_copies.py`. The patch has the window's own tests.
+`backlog_limit_falls_to_the_share_as_other_tasks_fall_behind`, `wait_for_other_tasks_of_an_agent_counts_as_time_without_bytes`, and in `progress/`: `agent_starves_task_until_stall_timeout.py`
+and `order_of_tasks_multiplies_hot_copies.py`. The patch has the window's own tests.
