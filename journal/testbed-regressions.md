@@ -89,7 +89,18 @@ Real processes, scale `small`, alternately with 9f269689, seeds 9201 to 9203, th
 
 `basins` meets its target. `hotspot` misses 1.08 by 0.005, and `failover` misses 1.28 by 0.02. d4e35c2 took 1.285, 1.291 and 1.301 on three other seeds of `failover`.
 
-Scale `hosts`, in the same way, with commit 7d01138d. **Its agents had a window of tasks, which was removed afterwards.** That window probably causes most of the shorter waits; the code without it was not measured.
+Scale `hosts`, with 32 tasks on each host: commit 3ba22011 alternately with 9f269689, seeds 9301 to 9303, one run at a time. All outputs were correct. A cell has the median and the range.
+
+| Workload | Over the floor: 9f269689 | 3ba22011 | Mean wait, s: 9f269689 | 3ba22011 | CPU s/GB: 9f269689 | 3ba22011 |
+|---|---|---|---|---|---|---|
+| `mixed` | 1.124 (1.107-1.194) | 1.066 (1.054-1.081) | 18.7 (18.4-18.8) | 18.0 (17.7-18.0) | 17.8 (17.4-18.2) | 17.7 (17.4-18.3) |
+| `basins` | 1.138 (1.137-1.144) | 1.070 (1.058-1.086) | 21.5 (21.5-21.6) | 21.0 (21.0-21.1) | 28.8 (28.4-29.0) | 27.4 (26.9-28.9) |
+| `hotspot` | 1.272 (1.271-1.358) | 1.198 (1.162-1.211) | 10.3 (10.2-10.3) | 9.8 (9.6-9.8) | 20.8 (19.4-20.9) | 21.0 (21.0-22.3) |
+| `agent-kills` | 1.160 (1.139-1.180) | 1.083 (1.064-1.097) | 18.9 (18.6-19.0) | 18.1 (18.0-18.2) | 20.4 (20.3-20.6) | 20.8 (20.6-21.6) |
+
+The makespan is shorter for every seed. `hotspot` still **misses** its target of 1.15. It and `agent-kills` use slightly more CPU time for every seed. [Other costs](costs-since-9f269689.md) were measured on the same machine.
+
+The next figures are outdated: the agents of 7d01138d had [a window of tasks](task-order.md), which was removed afterwards. Most of its gain in the waits of `mixed` and `agent-kills` is gone above, and `hotspot` is slower, on other seeds.
 
 | Workload | Over the floor: 9f269689 | 7d01138d | Median of the mean waits, s | Median CPU s/GB |
 |---|---|---|---|---|
