@@ -69,3 +69,76 @@ report healthy holders, and use up the schedulers' connections, so that `cep sta
 
 **The questions for many machines.** [The model](full-size-model.md) has no tunnels, no start of 128,000 processes and no leader's connections. Do its gains appear on real machines, and what limits the job then?
 The planner's thread, the acknowledgements and the hot holders were limits only from about 300 hosts, and the tunnels change at 256 machines, so no smaller cluster answers that.
+
+Commit c4b6e40b alternated with 9f269689 on one set of 500 such machines, with default settings and the new seeds 62001 to 62003. Each run had a fresh cluster
+([the command](../bench/fleet/README.md#where-the-time-goes)). Every complete output was compared with its source, and all were correct. The limit was 9.4 to 9.6 s.
+During the first run of the new commit, six machines had tunnels that did not reach some peers. The other runs were not checked for that. A cell has the three seeds in order.
+
+| | 9f269689 | c4b6e40b | Required | Aim |
+|---|---|---|---|---|
+| Makespan, s | Over 140; 111.0; 86.4 | 83.9; 66.6; 66.8 | Half of the old: **missed**, with under 0.60; 0.60; 0.77 | |
+| Over the limit | Over 14.7; 11.8; 9.0 | 8.8; 7.1; 7.0 | | 2: missed |
+| The median host, s | Over 140; 73.2; 64.5 | 31.9; 31.5; 30.6 | | |
+| Over the limit | Over 14.7; 7.8; 6.7 | 3.3; 3.4; 3.2 | 4: met | 2: missed |
+| Hosts wait, up to the 90% | 65; 52; 49% | 14; 17; 14% | 15%: **missed in one run** | 5%: missed |
+| The busiest holder over the median one | 4.85; 3.02; 3.01 | 1.45; 1.49; 1.42 | 1.5: met | 1.1: missed |
+| A small read, p99, s | 6.7; 8.2; 7.7 | 1.35; 1.31; 1.35 | 2: met | 1: missed |
+| Small reads that timed out | 55; 20; 8 | None of 16,716 | None: met | |
+| A small read, p50, s | 0.20; 0.23; 0.17 | 0.26; 0.27; 0.25 | | |
+| One task: p50, s | 57; 52; 41 | 26; 25; 25 | | |
+| One task: p99, s | 132; 86; 79 | 52; 46; 46 | | |
+| Sent by holders, GB | 923; 914; 906 | 662; 650; 632 | | |
+| Sent by hosts, GB | 94; 97; 107 | 347; 362; 382 | | |
+| CPU s of the median host | 66; 49; 46 | 46; 44; 43 | | |
+| Peak memory of an agent, GB | 1.2 | 1.6 to 1.7 | | |
+| Tasks with an unconfirmed report of healthy bytes | 896; 484; 0 | **254; 33;** 0 | | |
+| Tasks that pulled without their agent | 1,730; 1,051; 476 | 309; 60; 0 | | |
+| Tasks without a byte or an event for over 30 s | 3; 0; 0 | 0 | | |
+
+In its first run, the old commit left 816 tasks on 257 hosts unfinished at the timeout of 140 s. No task made a confirmed report of healthy bytes. Of the new commit's 254 reports in the first run, 247 came from three of the six machines
+with faulty tunnels, where they may be true. The 33 of the second run, on five hosts, are not explained.
+
+**With faults** (one run, seed 62001), the leader, 4 hosts and, for good, 2 holders were killed at 12 s. The makespan was 70.1 s, which is 0.84 of that seed's without faults, and 1.05 of the other seeds'. So it meets the required 1.2,
+but only because slow machines decide every makespan: the median host took 40.7 s, or **1.28 times** as long, and waited for 31%. All reports of lost bytes came within 21 s, and 181 tasks ended with status 3. No healthy byte was reported. Small reads took 2.1 s at p99.
+
+### Where the time goes now (seed 62002)
+
+| Hosts with all tasks | 50% | 90% | 99% | Last |
+|---|---|---|---|---|
+| Acknowledged, s | 3.5 | 4.2 | 4.3 | 4.5 |
+| With a first byte, s | 18.0 | 19.5 | 20.5 | 21.6 |
+| Ended, s | 31.5 | 38.9 | 55.3 | 66.6; the long tail is 27.7 s |
+
+Up to the 90%, the hosts' cores were computing for 18%, in the kernel for 41%, on disk for 1% and taken by the hypervisor for 8%. They waited for the acknowledgement for 2% and for sources for 15%, and had finished for 15%.
+The holders' cores were idle for 47%. The planner's thread was busy for 74%.
+
+| From, s | The median host receives, MB/s | Hosts idle | The median holder sends, MB/s | The planner's thread |
+|---|---|---|---|---|
+| 0 | 28 | 39% | 114 | 63% |
+| 4 | 103 | 21% | 307 | 84% |
+| 8 | 95 | 17% | 248 | 90% |
+| 12 | 105 | 8% | 291 | 78% |
+| 16 | 100 | 6% | 282 | 86% |
+| 20 | 84 | 20% | 251 | 75% |
+| 24 | 80 | 23% | 189 | 67% |
+| 28 | 14 | 52% | 62 | 79% |
+
+### What stands in the way
+
+1. **The slowest machines decide the makespan.** In the second and third run, the hypervisor took half of the cores of the last two hosts, which were idle for 5%. The next hosts were idle for about 10%.
+   A host's own cores must receive and write its outputs, so no schedule can move that work. In the first run, hosts that waited were also among the last.
+2. **The hosts' cores.** The median host uses 44 CPU seconds, so it needs 22 s, or 2.3 times the limit, even if it never waits. [A quarter of that](host-cpu.md#with-320-tasks-on-real-hosts) is the first use of pages, which the limit leaves out.
+   Relaying four times as many bytes has used up most of what the cheaper writes saved.
+3. **The holders' cores.** They send 650 GB at about 28 GB/s, which takes 23 s. To be faster, hosts must relay more, which costs their cores too.
+4. **The planner's thread** is at 75 to 90%, with reduced searches. [Searches on several threads](parallel-searches.md) exist, and were not run on these machines.
+5. **Tasks do not finish in turn.** [That attempt](task-order.md) was removed. Many tasks get their first 4 KiB only after 15 s, which explains the row of first bytes.
+
+### The run in between, and wrong guesses
+
+Commit 2d125911 ran twice on other machines, with the window of tasks and an earlier form of the holders' prices. The median host took 46.6 s without faults, and 39.1 s with them. Neither run had ended at 100 s, because of one or two hosts.
+It showed three things that the model lacked: 2,891 tasks [were silent](bugs/agent-tasks-silent-while-waiting.md) for over 30 s, four holders [nearly idled](hot-holders.md) for 24 s, and the median host had its first byte only after 5 s.
+The changes since then were not measured apart on real machines, and the machines differed, so the step from 46.6 to 31.5 s has no single known cause.
+
+- The model predicted the median host well (33 s), and the makespan badly (35 s), since all its hosts are equal.
+- We expected a window of tasks to help. The model agreed, and a tester then showed that it multiplies the copies of a hot region.
+- We expected "the hottest bytes first" and larger caches to relieve the hot holders. Neither helped in the model; the holders' estimated rates and the price of new connections did.

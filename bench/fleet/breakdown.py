@@ -160,10 +160,9 @@ def build_rows(machines: list[Record]) -> dict[str, str]:
             [time_s for host in hosts for time_s in host["reports_s"]], 50, 100
         ),
         "Statuses; without a leader; the slowest, s": (
-            f"{len(statuses)}; {sum(leader is None for _, leader, _ in statuses)};"
+            f"{len(statuses)}; {sum(leader is None for _, leader, *_ in statuses)};"
             f" {max((duration_s for duration_s, *_ in statuses), default=0)}"
         ),
-        "Most nodes without a session": str(max((len(s[2]) for s in statuses), default=0)),
         "Peak MB of a scheduler; a node; an agent": "; ".join(
             str(max(m["peak_mb"] or 0 for m in group)) for group in (schedulers, holders, hosts)
         ),

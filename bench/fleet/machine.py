@@ -70,12 +70,11 @@ def interrupt_server(machine: Machine, fault_time: float) -> None:
 
 
 def record_statuses(machine: Machine, is_stopped: threading.Event, statuses: list[Any]) -> None:
-    """Append the duration of each `cep status`, the leader, and the nodes without a session."""
+    """Append the duration of each `cep status`, and the leader that it names."""
     while not is_stopped.wait(STATUS_INTERVAL_S):
         call_time = time.monotonic()
-        status = machine.get_status()
-        names = [node["name"] for node in status.get("nodes", []) if node["location"] is None]
-        statuses.append([round(time.monotonic() - call_time, 2), status.get("leader"), names])
+        leader = machine.get_status().get("leader")
+        statuses.append([round(time.monotonic() - call_time, 2), leader])
 
 
 def run_workload(machine: Machine, arguments: argparse.Namespace, barrier: Barrier) -> Record:
