@@ -73,4 +73,5 @@ Its siblings have a chaotic start too. The one with a pause of 120 s had 49 to 6
 ## A port of an archived cluster was taken
 
 `pinned_copies_are_served_and_drains_continue` failed once on a loaded machine with "Address already in use". It chose ephemeral ports on a random loopback address, and
-closed them before the servers started. Probably another process's listener on all addresses got one meanwhile. The test now takes ports below the ephemeral range.
+closed them before the servers started. My first guess was that another process's listener on all addresses had got one meanwhile. With ports below the ephemeral range,
+it failed again in the next but one run. What remains is that a child process of another test holds the probing socket between its `fork` and its `exec`. That was not observed directly. The test now opens no socket.

@@ -196,6 +196,13 @@ fn relays_behind_one_slow_link_are_expected_to_stall() {
     run_overload_seed(Overload::WorkerLink, 81_000_048);
 }
 
+#[test]
+#[ignore = "an unrelated change can make this seed pass"]
+#[should_panic = "Liveness"]
+fn relays_of_damaged_cells_are_expected_to_wait_for_each_other() {
+    run_seed(7_300_181, None).unwrap_or_else(|violation| panic!("{violation}"));
+}
+
 fn run_overload_seed(overload: Overload, seed: u64) {
     let options = Options {
         seed,

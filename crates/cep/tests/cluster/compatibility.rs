@@ -4,7 +4,7 @@
 //! these tests passing with the same archives.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -48,23 +48,21 @@ fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
         .map(|entry| entry.unwrap().path())
 }
 
-/// Moves the cluster to free ports of a random loopback address, so that tests can run concurrently.
-/// The ports are below the ephemeral ones, which any listener on all addresses could take meanwhile.
+/// Moves the cluster to a random loopback address, so that tests can run concurrently. Its ports are
+/// below the ephemeral ones. They are not probed: another test's child process could inherit the socket.
 fn replace_addresses(directory: &Path) {
     let [second, third, fourth] = [(); 3].map(|()| rand::rng().random_range(1..=254));
     let host = Ipv4Addr::new(127, second, third, fourth);
     let topology = fs::read_to_string(directory.join("topology.toml")).unwrap();
-    let mut free_listeners =
-        (20_000..30_000).filter_map(|port| TcpListener::bind((host, port)).ok());
-    let listeners: Vec<_> = topology
+    let addresses: Vec<_> = topology
         .split('"')
         .filter(|text| text.starts_with("127.") && text.contains(':'))
-        .map(|address| (address, free_listeners.next().unwrap()))
+        .zip(20_000..)
         .collect();
     for path in list_paths(directory).filter(|path| path.extension() == Some("toml".as_ref())) {
         let mut text = fs::read_to_string(&path).unwrap();
-        for (address, listener) in &listeners {
-            text = text.replace(address, &listener.local_addr().unwrap().to_string());
+        for (address, port) in &addresses {
+            text = text.replace(address, &format!("{host}:{port}"));
         }
         fs::write(path, text).unwrap();
     }
