@@ -12,6 +12,7 @@ Start with [where the time goes](time-breakdown.md), [the dispatch policy](dispa
 - [The main job with 128,000 real tasks](full-size.md)
 - [A model of that job on one machine](full-size-model.md)
 - [The regressions of the testbed](testbed-regressions.md)
+- [Costs and gains since 9f269689](costs-since-9f269689.md)
 - [The targets, and their results](targets.md)
 - [The baseline](baseline.md)
 - [From 15 to 1,000 machines](real-machines.md)
